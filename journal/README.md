@@ -118,7 +118,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [A refusing relay is neither ejected nor suspended if a few lookups of its name fail](bugs/failed-lookups-shield-dropper.md)
+- [A refusing relay loses its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
@@ -132,7 +132,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [Peers with an audit proxy never flag an unreachable relay that has a host name](bugs/proxied-peers-ignore-unreachable-relay.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
@@ -215,6 +214,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
 - [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
 - [A periodic `publish` command overstates its rate, and a dropper keeps all of its pay](bugs/extrapolated-rate-shields-dropper.md)
+- [A refusing relay is neither ejected nor suspended if a few lookups of its name fail](bugs/failed-lookups-shield-dropper.md)
 - [A sponsor's false record takes half of the stake of a relay that delivers over 99%](bugs/false-record-slashes-allowed-loss.md)
 - [Peers never flag a dropper of a stream with 1,000 messages/s](bugs/fast-stream-escapes-peer-audit.md)
 - [With few subscribers a 20% dropper is hardly sampled](bugs/few-subscribers-dropper-unsampled.md)
@@ -328,6 +328,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
+- [Peers with an audit proxy never flag an unreachable relay that has a host name](bugs/proxied-peers-ignore-unreachable-relay.md)
 - [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)
 - [A failure of the auditor's proxy counts against a relay](bugs/proxy-without-dns-burns-pay.md)
 - [A burst on a publisher's slow uplink burns the pay of a relay that carries two of its streams](bugs/publisher-burst-convicts-shared-relay.md)

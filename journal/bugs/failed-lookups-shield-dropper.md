@@ -18,11 +18,16 @@ connections alone prove the fault. One also voids the sentinel's claims for the 
 if the other samples and handshakes prove no downtime, or if its last three handshakes lacked a route and the others do not eject. While other samples
 fail too, it waits for their proof.
 
+That alone took 86% to 88% of the relay's pay, but ejected it in neither of two runs. A sample therefore also tries a dial without a route three times.
+The relay was then ejected by its second jury, and kept nothing. [With half of the lookups failing it stays](frequent-failed-lookups-delay-ejection.md).
+
 Counting such a sample as served was rejected by argument: it splits an honest relay's one outage into many, which a claim multiplies.
 
 **The same mistake elsewhere.** One failed lookup also marked a vote that confirms a sentinel's record. It no longer does.
 
 **Cost.** The time without a route stays paid when the other samples decide. A seat that sees both kinds of failure may vote as late as its deadline.
+A name that does not resolve gets three times the lookups.
 
-**Test.** internal/audit/missing_route_test.go. `TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` required the void epoch. It now requires a claim
+**Test.** internal/audit/missing_route_test.go, and `TestSampleRepeatsADialWithoutARoute` in internal/auditnode.
+`TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` required the void epoch. It now requires a claim
 that is no longer than the time with a route.

@@ -1,6 +1,6 @@
 # Peers with an audit proxy never flag an unreachable relay that has a host name
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -13,4 +13,10 @@ it was suspended after 1.4 epochs. The second release opened no case either, in 
 **Cause.** By reading: through a proxy, a timeout for a host name [counts as a missing route](proxy-without-dns-burns-pay.md), and a peer
 [discards such a sample](unresolvable-relay-without-sentinel-is-paid.md).
 
-**Test.** test/reproductions/core/proxied-peers-ignore-unreachable-relay.sh.
+**Fix.** After a failed sample without a route, a peer sends the relay a probe, which uses no proxy. The sample counts if the probe resolves the name,
+has a route, and cannot connect either. Jurors with a proxy then suspend the relay.
+
+**Cost.** Each such sample waits for a probe. A relay that ignores every dial from one address, and then gets a probe, can guess that the address is a
+peer's proxy. A sentinel sends no probe, so its proxy stays hidden. Peers with a proxy still do not flag a named relay that answers their probes and ignores other dials.
+
+**Test.** `TestPeerCountsAMissingRouteOnlyIfItsProbeCannotConnect` in internal/audit, and `TestProbeIsUnreachableOnlyAfterADialWithARoute` in internal/auditnode.

@@ -17,7 +17,7 @@ and "TTL expired" for an IP address. Anything else is a missing route, and a dia
 Resolving the name on the auditor's host was rejected: the relay's name server would then see when it is audited.
 
 **Cost.** SOCKS5 does not tell a failed lookup from a host that is down. A relay with a host name that answers nothing is therefore only suspended by
-jurors with a proxy, and a sentinel with one withholds nothing for that epoch. The same holds for every unreachable relay behind a proxy that closes
+jurors with a proxy, and a sentinel with one withholds nothing for that time. The same holds for every unreachable relay behind a proxy that closes
 its connection without a reply.
 
 **Test.** `TestFailureOfTheAuditorsProxyDoesNotCount` in internal/auditnode.

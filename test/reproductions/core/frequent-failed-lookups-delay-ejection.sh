@@ -1,13 +1,13 @@
 #!/bin/bash
 # Expects that a relay which refuses every WebSocket subscriber, half of its audience, is ejected, or mostly suspended, within six epochs.
-# The name server answers a fifth of the lookups of its WebSocket host name with NXDOMAIN. CONTROL=1 answers them all with the address.
+# The name server answers half of the lookups of its WebSocket host name with NXDOMAIN. CONTROL=1 answers them all with the address.
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$(dirname "$0")" exec python3 - <<'PYTHON'
 import random
 import socket
 from court_network import *
 
 EPOCH_S, RELAY_COUNT, RELAY_ID, EPOCH_COUNT, FULL_PAY_PER_EPOCH = 20, 8, 1, 6, 20000
-FAILED_LOOKUP_SHARE = 0 if IS_CONTROL else float(os.environ.get("FAILED_LOOKUP_SHARE", 0.2))
+FAILED_LOOKUP_SHARE = 0 if IS_CONTROL else float(os.environ.get("FAILED_LOOKUP_SHARE", 0.5))
 
 class WebSocketNetwork(Network):
     def write_config(self, name: str, **settings: str) -> None:
