@@ -16,6 +16,10 @@ The issuer, which holds peers to their budgets, tries a handshake with its senti
 **Cost.** The ledger does not know of the crash. Panels keep half of their share and screen a flag twice, and `status` still
 states the minimum traffic for a sentinel. The reproduction's dropper is ejected after 17 s all the same (`T` = 20 s).
 
+**What remains.** The reproduction held in 58 runs of its own, but failed in two of two runs beside the other reproductions: one case
+opened, and the dropper stayed. A publisher that writes in bursts gives the same symptom
+([jury-cannot-afford-fast-stream](jury-cannot-afford-fast-stream.md)), and one that is short of CPU may do so. That was not traced.
+
 **Later.** The reproduction failed once more, after the flag. See [jurors' unspent budgets](jurors-abstain-with-unspent-budget.md), and the open
 [limit of a jury's budget](jury-cannot-afford-fast-stream.md).
 

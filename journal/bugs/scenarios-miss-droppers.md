@@ -1,4 +1,4 @@
-# Seventeen shipped scenarios miss some of their droppers
+# Sixteen shipped scenarios miss some of their droppers
 
 Status: open
 
