@@ -126,3 +126,5 @@ it logs five of them, on which it used to fail.
 Neither excuse needs a ledger fault. `postponeReturn` now excuses no time in a round that is late by over a grace (`TestUnobservedRoundExplainsNoUnpaidTimeOfAReturn`).
 
 In one run each, `TestStateAgainstModel` of commit 8298fdf failed with doubled pay for undecided time, and passed with halved pay. It bounds that pay from below only in histories without absences.
+Those histories rarely had a late round across an epoch's end. With an action for that, the halving fails 19 of 20 runs. The action also showed two errors of the model
+with a short deposit, both corrected: a slashed relay's share of carried time stays in the deposit, and carried time is not covered first within joined epochs. 90,000 histories then passed.

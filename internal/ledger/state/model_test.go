@@ -24,6 +24,8 @@ const (
 	modelGrace = 6250 * time.Millisecond
 	// modelKeepaliveDeadlineMs is one presence interval and one round.
 	modelKeepaliveDeadlineMs = 1250
+	// An epoch that ends within modelServiceReportDelayMs of unobserved time is joined with the next one.
+	modelServiceReportDelayMs = 11_000
 )
 
 // payModel recomputes every settlement in exact arithmetic. It sees only what a watcher sees: it reads a route
@@ -41,6 +43,8 @@ type payModel struct {
 	deposits          map[uint32]uint64
 	assignedMs        map[uint32]map[uint32]int64 // By stream, then by relay.
 	carriedMs         map[uint32]map[uint32]int64 // The previous epoch's undecided time.
+	// isEpochJoined is true if the previous epoch is joined with this one, so that the deposit covers their time alike.
+	isEpochJoined bool
 	// uncharged has the value of the assigned time of settled epochs, less the pay so far; by stream and relay.
 	uncharged map[[2]uint32]float64
 }
@@ -80,7 +84,7 @@ func (m *payModel) observe(outcome state.Outcome) {
 		if settlement := event.GetEpochSettled(); settlement != nil {
 			undecidedMs := m.takeUndecidedTime(settlement.EpochEndMs)
 			m.checkSettlement(settlement)
-			m.carriedMs = undecidedMs
+			m.carriedMs, m.isEpochJoined = undecidedMs, settlement.EpochEndMs < m.unobservedUntilMs+modelServiceReportDelayMs
 		}
 		if event.GetMembershipFrozen() != nil {
 			m.advanceTime(event.TimeMs)
@@ -133,6 +137,13 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 	if charge.GetCarriedServiceMs() > 0 {
 		tolerance++
 	}
+	if m.isEpochJoined {
+		for relayID, durationMs := range m.carriedMs[streamID] {
+			assignedMs[relayID] += durationMs
+		}
+		delete(m.carriedMs, streamID)
+	}
+	remainingDeposit := float64(deposit)
 	for _, durationsMs := range []map[uint32]int64{m.carriedMs[streamID], assignedMs} { // The deposit covers carried time first.
 		var totalMs int64
 		for _, durationMs := range durationsMs {
@@ -140,10 +151,13 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		}
 		coveredPayPerMs := payPerMs
 		if !m.hasAbsences && totalMs > 0 {
-			coveredPayPerMs = min(payPerMs, (float64(deposit)-total)/float64(totalMs))
+			coveredPayPerMs = min(payPerMs, max(0, remainingDeposit)/float64(totalMs))
 		}
 		for relayID, durationMs := range durationsMs {
 			values[relayID] += coveredPayPerMs * float64(durationMs)
+			if !m.isSlashed[relayID] { // A slashed relay's share stays in the deposit.
+				remainingDeposit -= coveredPayPerMs * float64(durationMs)
+			}
 		}
 		total += coveredPayPerMs * float64(totalMs)
 	}
@@ -228,6 +242,13 @@ func TestStateAgainstModel(t *testing.T) {
 			duration := time.Duration(rapid.IntRange(1, 15_000).Draw(t, "durationMs")) * time.Millisecond
 			runOnBoth(func(n *statetest.Network) { n.AdvanceTime(duration) })
 		}
+		sealAfterJump := func(jumpMs int64) {
+			now := network.GetTime() + protocol.Timestamp(jumpMs)
+			if now.Sub(network.GetTime()) > modelGrace {
+				model.unobservedUntilMs = int64(now)
+			}
+			runOnBoth(func(n *statetest.Network) { n.Seal(now); n.ReportPresence(); n.Reveal(); n.AdvanceRound() })
+		}
 		voteOnEveryCase := func(finding apiv1.Finding) {
 			for _, caseID := range network.GetOpenCaseIDs() {
 				voted := network.GetCase(caseID)
@@ -241,12 +262,13 @@ func TestStateAgainstModel(t *testing.T) {
 
 		t.Repeat(map[string]func(*rapid.T){
 			"create": createStream, "advance": advance, "advanceAgain": advance, "advanceOnceMore": advance,
-			"ledgerOutage": func(t *rapid.T) {
-				now := network.GetTime() + protocol.Timestamp(rapid.Int64Range(-2000, 4*modelEpochMs).Draw(t, "jumpMs"))
-				if now.Sub(network.GetTime()) > modelGrace {
-					model.unobservedUntilMs = int64(now)
+			"ledgerOutage": func(t *rapid.T) { sealAfterJump(rapid.Int64Range(-2000, 4*modelEpochMs).Draw(t, "jumpMs")) },
+			"lateRoundAcrossEpochEnd": func(t *rapid.T) {
+				jumpMs := rapid.Int64Range(2*modelKeepaliveDeadlineMs, modelGrace.Milliseconds()).Draw(t, "jumpMs")
+				for int64(network.GetNextEpochEnd()-network.GetTime()) > jumpMs {
+					runOnBoth((*statetest.Network).AdvanceRound)
 				}
-				runOnBoth(func(n *statetest.Network) { n.Seal(now); n.ReportPresence(); n.Reveal(); n.AdvanceRound() })
+				sealAfterJump(jumpMs)
 			},
 			"topUp": func(*rapid.T) {
 				if topUp := (&apiv1.TopUpStream{StreamId: drawStream(), Amount: drawAmount()}); submit(sponsor, topUp) {
