@@ -141,6 +141,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [A stop is sometimes paid wrongly while one ledger node's API drops packets](bugs/silent-api-misdates-stops.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
@@ -155,7 +156,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Honest relays are suspended and unpaid under a flooding cartel](bugs/flood-suspends-honest-relays.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
-- [A stop is sometimes paid wrongly while one ledger node's API drops packets](bugs/silent-api-misdates-stops.md)
 
 ### Fixed
 
@@ -217,6 +217,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A periodic `publish` command overstates its rate, and a dropper keeps all of its pay](bugs/extrapolated-rate-shields-dropper.md)
 - [A refusing relay is neither ejected nor suspended if a few lookups of its name fail](bugs/failed-lookups-shield-dropper.md)
 - [A sponsor's false record takes half of the stake of a relay that delivers over 99%](bugs/false-record-slashes-allowed-loss.md)
+- [A leader whose clock is ahead seals too few rounds](bugs/fast-leader-lengthens-rounds.md)
 - [Peers never flag a dropper of a stream with 1,000 messages/s](bugs/fast-stream-escapes-peer-audit.md)
 - [With few subscribers a 20% dropper is hardly sampled](bugs/few-subscribers-dropper-unsampled.md)
 - [With the first nameserver down, a command never reaches the ledger](bugs/first-nameserver-down.md)

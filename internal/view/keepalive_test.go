@@ -2,7 +2,9 @@ package view
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 )
 
@@ -51,4 +56,48 @@ func TestLedgerOutageProvesNoLag(t *testing.T) {
 	stale.publishUpdate(&apiv1.WatchUpdate{Version: 1, Status: &apiv1.NetworkStatus{SealedRound: status.SealedRound, TimeMs: status.TimeMs - time.Hour.Milliseconds()}})
 	cluster.WaitUntil("the rounds after the outage prove a lag", func() bool { return stale.proveLag(t.Context(), 2*stale.clock.roundLength) })
 	require.False(t, stale.proveLag(t.Context(), time.Hour/2))
+}
+
+// The delay is a timeout, which CPU load can only lengthen.
+func TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode(t *testing.T) {
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3})
+	relay := cluster.AddRelay("127.0.0.1:1", 1_000_000)
+	cluster.Launch()
+	isAbsent := func() bool {
+		record, err := cluster.Client.GetRelay(cluster.NewContext(), relay.ID)
+		require.NoError(t, err)
+		return record.GetAbsent()
+	}
+	// The view is that of a relay which was paused for longer than the grace, and whose first query has been answered.
+	returning := New(Config{Client: cluster.Client, Filter: NewRelayFilter(relay.NodeKey.Public()), Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorIs(t, cluster.Client.Watch(cluster.NewContext(), &apiv1.WatchRequest{Filter: returning.config.Filter}, func(update *apiv1.WatchUpdate) error {
+		if returning.publishUpdate(update); returning.GetSnapshot().Relay == nil {
+			return nil
+		}
+		return context.Canceled
+	}), context.Canceled)
+	cluster.WaitUntil("the relay is absent and lags", func() bool {
+		return isAbsent() && returning.proveLag(t.Context(), genesis.GetPresenceGrace(cluster.Genesis.Parameters))
+	})
+
+	silentAddress := cluster.GetMember(1).ApiAddress
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == silentAddress {
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	returning.config.Client = cluster.NewClientWith(client.Config{Key: relay.NodeKey, PreferredNode: 1, Dial: dial})
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	returnedAt := time.Now()
+	tasks.Go(func() { _ = returning.Run(t.Context()) })
+	cluster.WaitUntil("the relay is present again", func() bool { return !isAbsent() })
+
+	var violation error
+	// The ledger dates a return one presence interval before its report.
+	if delay := time.Since(returnedAt); delay > 2*genesis.GetPresenceInterval(cluster.Genesis.Parameters) {
+		violation = fmt.Errorf("a relay that reached two of three nodes stayed absent for %v", delay)
+	}
+	expectedfailure.Require(t, "silent-api-misdates-stops", violation)
 }

@@ -1,15 +1,23 @@
 # A stop is sometimes paid wrongly while one ledger node's API drops packets
 
-Status: not reproduced
+Status: open
 
-**Found by.** An independent test of the ledger and presence. Both symptoms appeared several times under rules 3, but no script shows either on demand.
+**Found by.** An independent test of the ledger and presence. With `T` = 24 s and a grace of 6 s, a follower's API port dropped packets for 7.8 s. Relays were paused during that time, for 8.5 s to 11 s.
 
-With `T` = 24 s and a grace of 6 s, a follower's API port dropped packets for 7.8 s. Relays were paused during that time, for 8.5 s to 11 s.
+**Symptom.** In most runs some relay's unpaid time exceeds its stop, by up to 2.4 s. None of 27 stops did without the dropped packets.
 
-| symptom | seen | without the trigger |
-|---|---|---|
-| With the leader's clock 60 s ahead, stops are paid in full | In three of four runs: 14 of 15 stops at most. One run of the second release showed none | None with a correct leader. None in three runs without a network fault |
-| Unpaid time exceeds the stop, by 0.2 s to 1.7 s, also with correct clocks | Six stops in four of seven runs | None of 27 stops without the dropped packets |
+**Cause.** Traced with a logging build. A pause ends the relay's watch, which fails over. If it reaches the silent node, it waits for the attempt timeout of 3 s.
+The view lags by over a grace, so `proveLag` withholds the keepalives meanwhile, or delays them with its own query to that node.
 
-**Cause.** Not traced. A leader whose clock is ahead seals only 73% to 92% of the rounds, and `hasGracePassed` also counts rounds. That alone does not explain the first
-symptom: two runs sealed 181 and 182 of 240 rounds, and paid 0 and 14 stops. For the second, `proveLag` may hold back the keepalive of a relay whose watch is on the silent node (read).
+The bug is older than commits 7ecd093, 18ec48e and 1f55bab. If the node is still silent at the return, release a889453 and the parent of 7ecd093 exceed the stop by 2.4 s too.
+If the silence ends just before the return, that parent exceeded it by over 0.2 s in one of four runs, and later builds in most. A likely reason, not verified: since 18ec48e the copies of
+keepalives leave the connection to a silent standby node in TCP's retransmission backoff.
+
+**Not fixed.** No fix was tried. Sending the keepalives would make a relay present while it refuses its new streams, which auditors excuse only during an absence.
+A watch that tries a second node in parallel would avoid that, but changes every client's failover.
+
+**Test.** `TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode` in internal/view, an expected failure.
+
+**Second symptom.** With the leader's clock 60 s ahead as well, three of the finder's four runs paid stops in full, 14 of 15 at most. The likely cause is fixed:
+[such a leader sealed too few rounds](fast-leader-lengthens-rounds.md), and `hasGracePassed` counts rounds. That link is not confirmed. Five later runs without the fix, with stops of
+7.6 s or 8.5 s, had the long rounds but paid no stop in full. Six runs with the fix paid none either.

@@ -70,6 +70,7 @@ type Driver struct {
 	// firstLedRound is the first round that this member seals as the leader; 0 while it is not the leader.
 	firstLedRound protocol.Round
 	minSealTime   protocol.Timestamp
+	majorityClock protocol.Timestamp
 
 	lastSeal, lastReveal, lastKeygen proposal
 }

@@ -63,8 +63,13 @@ func (d *Driver) getAgreedTime(now protocol.Timestamp, view View) (agreedTime pr
 	}
 	slices.Sort(clocks)
 	majorityTime := clocks[len(clocks)-majority] // A majority's clocks have reached it.
-	return max(d.minSealTime, min(max(now, majorityTime), majorityTime.Add(d.GetMaxClockLead()))), true
+	maxSealTime := max(majorityTime, d.majorityClock).Add(d.GetMaxClockLead())
+	return max(d.minSealTime, min(max(now, majorityTime), maxSealTime)), true
 }
+
+// SetMajorityClock gives the next Step a time that a majority's clocks have reached, with the age of their reports
+// included. Without it a leader whose clock is ahead seals only when a report arrives, which lengthens the rounds.
+func (d *Driver) SetMajorityClock(majorityClock protocol.Timestamp) { d.majorityClock = majorityClock }
 
 // SetMinSealTime gives the next Step a time that is known to have passed, even if no majority's clocks show it.
 func (d *Driver) SetMinSealTime(minSealTime protocol.Timestamp) { d.minSealTime = minSealTime }

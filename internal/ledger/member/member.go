@@ -154,6 +154,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 		c.status.SealClockOffset = input.WallClock.Sub(bounds.estimateSealTime(input.View.Time, c.driver.GetMaxClockLead()))
 	}
 	c.driver.SetMinSealTime(bounds.extrapolated)
+	c.driver.SetMajorityClock(bounds.earliest)
 	if err != nil {
 		return actions, err
 	}

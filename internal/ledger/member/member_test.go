@@ -158,3 +158,23 @@ func TestExtrapolatedTimeDecidesBetweenTwoClocks(t *testing.T) {
 	require.Equal(t, time.Minute, reportClock(2, time.Minute, true), "this node's clock is behind")
 	require.Zero(t, reportClock(3, 0, false), "a majority's clocks outvote an extrapolated time")
 }
+
+func TestLeaderWithAFastClockSealsBetweenItsPeersReports(t *testing.T) {
+	const roundLength, maxClockLead = 250 * time.Millisecond, 2500 * time.Millisecond
+	f := newFixture(t)
+	peerClock := f.input.WallClock.Add(-time.Minute)
+	f.input.IsLeader = true
+	f.input.View = machine.View{
+		BeaconState: &apiv1.BeaconState{Active: f.input.View.BeaconState.Pending}, SealedRound: 1, Time: peerClock.Add(maxClockLead),
+	}
+	require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{ClockMs: int64(peerClock), Head: f.input.Head}))
+	early := f.advanceTime(roundLength - time.Millisecond)
+	require.Empty(t, early.Proposals, "the seal would lead the majority's clocks by over maxClockLead")
+
+	proposals := f.advanceTime(time.Millisecond).Proposals
+	require.Len(t, proposals, 1)
+	require.Equal(t, time.Millisecond, early.Timeout)
+	entry := new(apiv1.Entry)
+	require.NoError(t, entry.UnmarshalVT(proposals[0]))
+	require.EqualValues(t, f.input.View.Time.Add(roundLength), entry.GetSealRound().GetTimeMs())
+}
