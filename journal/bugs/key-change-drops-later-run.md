@@ -1,0 +1,16 @@
+# A key change loses the later runs in the backlog of a relay that has left
+
+Status: open
+
+**Found by** an independent test of the clients.
+
+**Promise.** The relay keeps a slow reader's backlog, and a subscription continues when a key is replaced (docs/subscriber.md, What to expect).
+
+**Symptom.** Two `publish` commands send 9 and 51 MB with one key. While a subscriber still reads the first run, its primary starts maintenance and the publisher key is
+replaced. It gets 3,152 of 6,000 confirmed lines, and a gap from the end of the first run. Without the replacement it gets all.
+
+**Cause.** By reading: the fix for [key-change-drops-departed-feed](key-change-drops-departed-feed.md) keeps the feed only for the runs that the subscriber knew at
+the change. `admitLinkEvent` (internal/subscribercore/outdated_feed.go) closes it at the second run's first frame, and nothing dials a relay that has left. Nothing
+was lost with 15 s and a ticket's renewal between the two changes, probably because the new primary had shown the second run.
+
+**Test.** test/reproductions/clients/key-change-drops-later-run.sh.
