@@ -376,6 +376,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a restore on new addresses, clients replace `members` with the dead addresses](bugs/restored-addresses-forgotten.md)
 - [A restricted sponsor's sentinel address halved the juries' budget](bugs/restricted-sentinel-cuts-budget.md)
 - [A resumed devnet says that it is ready, and refuses every subscription](bugs/resumed-devnet-delivers-nothing.md)
+- [A resumed leader dates a seal inside the outage](bugs/resumed-leader-seals-inside-outage.md)
 - [`--after` on a quiet stream stalls, and reports messages that it cannot decrypt](bugs/retained-batch-without-payload-key.md)
 - [A repeated request could stop the ledger for good](bugs/retry-bricks-ledger.md)
 - [A backup taken after a repeated request restored to a history that never verified](bugs/retry-corrupts-backup.md)

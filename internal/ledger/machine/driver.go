@@ -66,6 +66,8 @@ type Driver struct {
 	// reports holds the newest report of each member, this one included.
 	reports    map[protocol.ReplicaID]*apiv1.MemberReport
 	reportedAt protocol.Timestamp
+	// hasStaleReports is true while no majority has reported recently.
+	hasStaleReports bool
 
 	// firstLedRound is the first round that this member seals as the leader; 0 while it is not the leader.
 	firstLedRound protocol.Round

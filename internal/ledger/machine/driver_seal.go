@@ -20,7 +20,7 @@ const (
 // proposeSeal seals a round every roundLength, and at each epoch's end.
 func (d *Driver) proposeSeal(now protocol.Timestamp, view View, actions *Actions) {
 	sealTime, isAgreed := d.getAgreedTime(now, view)
-	if !isAgreed {
+	if !isAgreed || d.hasStaleReports {
 		return
 	}
 	dueAt := view.Time.Add(d.roundLength)
@@ -70,6 +70,10 @@ func (d *Driver) getAgreedTime(now protocol.Timestamp, view View) (agreedTime pr
 // SetMajorityClock gives the next Step a time that a majority's clocks have reached, with the age of their reports
 // included. Without it a leader whose clock is ahead seals only when a report arrives, which lengthens the rounds.
 func (d *Driver) SetMajorityClock(majorityClock protocol.Timestamp) { d.majorityClock = majorityClock }
+
+// SetStaleReports makes the next Step propose no seal if isStale. After a pause, the reports from before it would date
+// a seal inside the pause.
+func (d *Driver) SetStaleReports(isStale bool) { d.hasStaleReports = isStale }
 
 // SetMinSealTime gives the next Step a time that is known to have passed, even if no majority's clocks show it.
 func (d *Driver) SetMinSealTime(minSealTime protocol.Timestamp) { d.minSealTime = minSealTime }

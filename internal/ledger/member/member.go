@@ -155,6 +155,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	}
 	c.driver.SetMinSealTime(bounds.extrapolated)
 	c.driver.SetMajorityClock(bounds.earliest)
+	c.driver.SetStaleReports(!hasMajority)
 	if err != nil {
 		return actions, err
 	}

@@ -178,3 +178,21 @@ func TestLeaderWithAFastClockSealsBetweenItsPeersReports(t *testing.T) {
 	require.NoError(t, entry.UnmarshalVT(proposals[0]))
 	require.EqualValues(t, f.input.View.Time.Add(roundLength), entry.GetSealRound().GetTimeMs())
 }
+
+func TestResumedLeaderSealsOnlyAfterARecentReport(t *testing.T) {
+	f := newFixture(t)
+	f.input.IsLeader = true
+	f.input.View = machine.View{BeaconState: &apiv1.BeaconState{Active: f.input.View.BeaconState.Pending}, SealedRound: 1, Time: f.input.WallClock}
+	require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{ClockMs: int64(f.input.WallClock), Head: f.input.Head}))
+	require.Empty(t, f.advanceTime(9*time.Second).Proposals)
+
+	payload, err := (&apiv1.MemberReport{ClockMs: int64(f.input.WallClock), Head: f.input.Head}).MarshalVT()
+	require.NoError(t, err)
+	_, err = f.Receive(f.input.Uptime, 2, payload)
+	require.NoError(t, err)
+	proposals := f.advanceTime(0).Proposals
+	require.Len(t, proposals, 1)
+	entry := new(apiv1.Entry)
+	require.NoError(t, entry.UnmarshalVT(proposals[0]))
+	require.EqualValues(t, f.input.WallClock, entry.GetSealRound().GetTimeMs())
+}
