@@ -7,7 +7,7 @@ Status: open
 **Promise.** The relay keeps a slow reader's backlog, and a subscription continues when a key is replaced (docs/subscriber.md, What to expect).
 
 **Symptom.** Two `publish` commands send 9 and 51 MB with one key. While a subscriber still reads the first run, its primary starts maintenance and the publisher key is
-replaced. It gets 3,152 of 6,000 confirmed lines, and a gap from the end of the first run. Without the replacement it gets all.
+replaced. It gets 3,152 of 6,000 confirmed lines, and a gap from the end of the first run. Without the replacement it gets all. The second release loses lines too.
 
 **Cause.** By reading: the fix for [key-change-drops-departed-feed](key-change-drops-departed-feed.md) keeps the feed only for the runs that the subscriber knew at
 the change. `admitLinkEvent` (internal/subscribercore/outdated_feed.go) closes it at the second run's first frame, and nothing dials a relay that has left. Nothing

@@ -7,7 +7,7 @@ Status: open
 **Promise.** The relay keeps a slow reader's backlog, and a subscription continues when an issuer is down or a key is replaced (docs/subscriber.md, What to expect).
 
 **Symptom.** A subscriber is 53 MB behind, and reaches the first batch of a new publisher key during a 16 s outage of the issuer. It gets about half of 6,000 confirmed
-lines, and a gap. With a running issuer, or with one key, it gets all.
+lines, and a gap. With a running issuer, or with one key, it gets all. The second release loses lines too.
 
 **Cause.** By reading: until the next grant the new key's frames are invalid. They fill no queue, so `readEvents` (internal/relaylink) discards the whole backlog at
 the speed of the link. The relay's cursor reaches the head, and it evicts those batches. The batch limits of a new subscription's first tickets hide the fault.
