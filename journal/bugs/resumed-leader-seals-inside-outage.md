@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `getAgreedTime` used the peers' reports of any age, so the resumed leader sealed at their old clocks plus the permitted lead.
 
-**Fix.** A leader proposes no seal until a majority of the voters has reported within that lead.
+**Fix.** A leader proposes no seal until a majority of the voters has reported within that lead. The reproduction then held in eight of eight runs.
 
 **Cost.** The first seal after a pause waits for a peer's report. A report that waited in a socket through the pause still counts as recent; that case was not tested.
 

@@ -2,7 +2,7 @@
 # Expects that a publisher's own uplink costs no relay its pay or membership. One publisher sends a steady stream, and 480 kB every 10 s on
 # another. Each has 5 of 9 relays, so one relay carries both. The uplink of 7 Mbit/s is about half used. No relay's link is limited.
 # CONTROL=1 sends the same over the same uplink from one publisher for each stream. SENTINEL=0 runs no sentinel.
-# DEADLINE_MS sets the deadline of each stream (default 500). The fault shows only in some runs.
+# DEADLINE_MS sets the deadline of each stream (default 250).
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$(dirname "$0")" exec python3 - <<'PYTHON'
 from slow_uplink import *
 

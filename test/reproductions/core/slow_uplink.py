@@ -2,7 +2,7 @@
 from court_network import *
 
 PUBLISHER_GROUP_ID: int = 4242
-DEADLINE_MS: int = int(os.environ.get("DEADLINE_MS", 500))
+DEADLINE_MS: int = int(os.environ.get("DEADLINE_MS", 250))
 
 
 def run_shell(script: str) -> str:
