@@ -31,3 +31,18 @@ A name that does not resolve gets three times the lookups.
 **Test.** internal/audit/missing_route_test.go, and `TestSampleRepeatsADialWithoutARoute` in internal/auditnode.
 `TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` required the void epoch. It now requires a claim
 that is no longer than the time with a route.
+
+**Independent check of the changed test.** The change is justified: the promise is that the time without a route costs nothing, and the void epoch went beyond it.
+The test is somewhat less strict than that promise. Its claims are 161 s and 195 s, against a limit of 200 s. Five mutations ran against it and two related tests:
+
+| Mutation | The changed test | Detected instead by |
+|---|---|---|
+| A claim includes the samples without a route | fails | |
+| Such samples count as served, and split an outage | passes | `TestSentinelClaimsOnlyTheDowntimeOfSamplesWithARoute` |
+| Such a sample alone makes a claim due | passes | `TestRelayWithoutARouteIsAccusedButNeverEjected` |
+| `estimateDowntime` ignores `unknownAt` | passes | neither |
+| `DeliveryLossMs` is the whole epoch | passes | neither |
+
+It lacks a period without a route between two failures with one, of which `unknownAt` keeps up to `T/10` out of the claim, and a limit on `DeliveryLossMs`.
+On real processes, [failures in periods](periodic-failed-lookups-shield-dropper.md) still shield the relay, and the repeated dial can
+[hide a missing route](repeated-dial-hides-missing-route.md).
