@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -68,19 +67,19 @@ func TestHandshakeNeedsOnlyARouteToTheWebSocketURL(t *testing.T) {
 	}
 }
 
-func TestSampleRepeatsADialWithoutARoute(t *testing.T) {
+func TestSlowReportOfAMissingRouteCountsAsOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Second) // The monitor's goroutine must end.
-		var dialCount atomic.Int32
-		tested, sample := newTestAuditor(func(context.Context, string, string) (net.Conn, error) {
-			if dialCount.Add(1) == 1 {
-				return nil, &net.OpError{Op: "dial", Err: &net.DNSError{}}
+		tested, sample := newTestAuditor(func(ctx context.Context, _, _ string) (net.Conn, error) {
+			select {
+			case <-time.After(2 * time.Second):
+				return nil, transport.ErrProxyLacksRoute
+			case <-ctx.Done():
+				return nil, ctx.Err()
 			}
-			return nil, newDialError(syscall.ECONNREFUSED)
 		}), newPeerSample()
 		addLedger(t, tested)
 		tested.runSample(t.Context(), time.Now(), sample, nil)
-		require.Positive(t, dialCount.Load())
-		require.False(t, sample.LacksRoute)
+		require.True(t, sample.LacksRoute)
 	})
 }

@@ -2,7 +2,6 @@ package auditnode
 
 import (
 	"context"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
-
-// maxDialAttempts bounds the attempts of a sample's dial that finds no route.
-const maxDialAttempts = 3
 
 // sampleRun holds the connections of one audit.Sample.
 type sampleRun struct {
@@ -134,16 +130,6 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 	}
 }
 
-// dialAddress repeats a dial without a route, as a subscriber does. One such dial makes the sample useless for a proof.
-func (r *sampleRun) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
-	for attempt := 1; ; attempt++ {
-		socket, err := r.auditor.AuditDial(ctx, network, address)
-		if attempt == maxDialAttempts || ctx.Err() != nil || !isMissingRoute(err) {
-			return socket, err
-		}
-	}
-}
-
 func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *relaylink.Link {
 	relay, verifier, network := r.sample.Target, r.verifier, r.auditor.Client.NetworkID()
 	for _, control := range r.credential.route.GetRelays() {
@@ -163,7 +149,7 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 		ctx = transport.CountPendingLookups(ctx, &r.pendingLookupCount)
 	}
 	return relaylink.Open(ctx, relaylink.Config{
-		Dial: r.dialAddress, Relay: relay, UseWebSocket: useWebSocket, Network: network,
+		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: useWebSocket, Network: network,
 		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier, RunProof: runProof,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))

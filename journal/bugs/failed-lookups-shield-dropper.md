@@ -1,4 +1,4 @@
-# A refusing relay is neither ejected nor suspended if a few lookups of its name fail
+# A refusing relay keeps most of its pay if a few lookups of its name fail
 
 Status: fixed
 
@@ -18,17 +18,18 @@ connections alone prove the fault. One also voids the sentinel's claims for the 
 if the other samples and handshakes prove no downtime, or if its last three handshakes lacked a route and the others do not eject. While other samples
 fail too, it waits for their proof.
 
-That alone took 86% to 88% of the relay's pay, but ejected it in neither of two runs. A sample therefore also tries a dial without a route three times.
-The relay was then ejected by its second jury, and kept nothing. [With half of the lookups failing it stays](frequent-failed-lookups-delay-ejection.md).
+That alone took 86% to 88% of the relay's pay, but ejected it in neither of two runs. [The missing ejection is open](frequent-failed-lookups-delay-ejection.md).
+
+**Failed attempt.** With three attempts at a dial without a route, the second jury ejected the relay. That was undone, because it
+[burned an honest relay's pay](repeated-dial-hides-missing-route.md).
 
 Counting such a sample as served was rejected by argument: it splits an honest relay's one outage into many, which a claim multiplies.
 
 **The same mistake elsewhere.** One failed lookup also marked a vote that confirms a sentinel's record. It no longer does.
 
 **Cost.** The time without a route stays paid when the other samples decide. A seat that sees both kinds of failure may vote as late as its deadline.
-A name that does not resolve gets three times the lookups.
 
-**Test.** internal/audit/missing_route_test.go, and `TestSampleRepeatsADialWithoutARoute` in internal/auditnode.
+**Test.** internal/audit/missing_route_test.go.
 `TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` required the void epoch. It now requires a claim
 that is no longer than the time with a route.
 
@@ -44,5 +45,4 @@ The test is somewhat less strict than that promise. Its claims are 161 s and 195
 | `DeliveryLossMs` is the whole epoch | passes | neither |
 
 It lacks a period without a route between two failures with one, of which `unknownAt` keeps up to `T/10` out of the claim, and a limit on `DeliveryLossMs`.
-On real processes, [failures in periods](periodic-failed-lookups-shield-dropper.md) still shield the relay, and the repeated dial can
-[hide a missing route](repeated-dial-hides-missing-route.md).
+On real processes, [failures in periods](periodic-failed-lookups-shield-dropper.md) still shield the relay.

@@ -10,7 +10,7 @@ Status: open
 server answered NXDOMAIN for 1 s in every 5 s, instead of for a random 20% of the lookups (`T` = 20 s). In two of two runs the relay was active throughout six epochs,
 with two verdicts of `unpaid`. It had kept 31% and 29% of five epochs' pay, with one case still open.
 
-**Cause.** Not traced. `dialAddress` (internal/auditnode/sample.go) makes its three attempts without a delay, so all fall into one failure of the name server.
+**Cause.** Not traced. Those runs had the [repeated dials](repeated-dial-hides-missing-route.md), whose three attempts all fell into one failure of the name server.
 Seats then probably lack evidence, as in [frequent-failed-lookups-delay-ejection](frequent-failed-lookups-delay-ejection.md).
 
 **Test.** test/reproductions/core/periodic-failed-lookups-shield-dropper.sh.

@@ -1,6 +1,6 @@
 # A sentinel burns an honest relay's pay if its proxy takes 2 s to report a missing route
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -13,6 +13,9 @@ It withheld nothing with an immediate reply, or before commit 5e77d80, in one ru
 **Cause.** By reading: `dialAddress` (internal/auditnode/sample.go) [repeats a dial without a route](failed-lookups-shield-dropper.md), and reports only
 the last error. Three attempts outlast the sample's connect timeout of 5 s. An IP address has no pending lookup, so that timeout counts against the relay.
 
-**Possible fix, not tried.** Count a repeated dial of the target in `pendingLookupCount` until it ends.
+**Fix.** A sample dials only once. Counting a repeated dial as a pending lookup was not tried, because the repetition
+[did not help](periodic-failed-lookups-shield-dropper.md) against failures that come in periods.
 
-**Test.** test/reproductions/core/repeated-dial-hides-missing-route.sh.
+**Cost.** A refusing relay whose lookups fail at random [loses most of its pay, but is not ejected](frequent-failed-lookups-delay-ejection.md).
+
+**Test.** `TestSlowReportOfAMissingRouteCountsAsOne` in internal/auditnode.
