@@ -160,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Honest relays are suspended and unpaid under a flooding cartel](bugs/flood-suspends-honest-relays.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
+- [A page that was short of CPU delivered something else before a rewind](bugs/starved-page-reports-no-rewind-first.md)
 
 ### Fixed
 

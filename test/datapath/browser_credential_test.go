@@ -102,7 +102,8 @@ func TestBrowserLeavesAFutureRunOfTheReplacedKey(t *testing.T) {
 	p.openPublisherUnknownTo(primary)
 	payloads := p.publishBatches(2)
 	p.setRoutes(p.getRoute())
-	require.True(t, p.takeDeliveries(1)[0].IsRewind)
+	gap := p.takeDeliveries(1)[0]
+	require.True(t, gap.IsRewind, "%+v", gap)
 	p.requirePayloads(payloads)
 }
 

@@ -1,0 +1,13 @@
+# A page that was short of CPU delivered something else before a rewind
+
+Status: not reproduced
+
+**Found by.** One run of the browser tests, at a load average near 200 on 32 cores, while the hypervisor took 44% of their time.
+
+**Symptom.** In `TestBrowserLeavesAFutureRunOfTheReplacedKey`, the delivery after the forged message was not the rewind. The test did not print it.
+The page had counted the four expected messages, so it may have been a further gap.
+
+**Attempts.** The same build passed 36 of 36 runs. So did 16 runs with a delay of 2 s or 7 s at one of four steps. The test now prints that delivery.
+
+**Another failure of that run.** `TestBrowserWithAnEmbedderPolicyLeavesAFrozenHandshakeAfterAProbe` saw no answered probe. By reading, the page cancels
+a probe at the frozen handshake's timeout, so the test required a speed. It now lets the probe finish, and waits for the answer.
