@@ -131,7 +131,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
-- [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
@@ -319,6 +318,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One billed subscriber switches off the audit of a free stream](bugs/one-billed-subscriber-stops-audit.md)
 - [One issuer without a closed stream's last route ends the exchange](bugs/one-issuer-ends-closure.md)
 - [A group of one stream hides every later subtotal and the grand total](bugs/one-row-section-hides-sums.md)
+- [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A message is confirmed by a relay that has another run's message under its sequence number](bugs/other-runs-message-counts-as-confirmation.md)
 - [The last rate of another sponsor's finished publisher shields a dropper](bugs/other-sponsors-stale-rate-shields-dropper.md)
 - [A relay's outage is paid up to the end of the epoch in which it began](bugs/outage-across-epoch-end-is-paid.md)

@@ -2353,7 +2353,8 @@ func (x *Membership) GetLongAbsentRelayIds() []uint32 {
 type WithholdPay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Random and nonzero. A batch that the sponsor has already submitted for this epoch succeeds without effect.
+	// Nonzero. A batch that the sponsor has already submitted for this epoch succeeds without effect, and under rules 3
+	// so does any other with its ID.
 	BatchId uint64           `protobuf:"fixed64,2,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
 	Cause   WithholdingCause `protobuf:"varint,3,opt,name=cause,proto3,enum=streamjury.v1.WithholdingCause" json:"cause,omitempty"`
 	// 1 to 1,000, by ascending relay_id. A relay that earned nothing from the sponsor in the epoch is skipped.

@@ -1185,8 +1185,11 @@ type AccountClaim struct {
 	PayPerMs float64 `protobuf:"fixed64,7,opt,name=pay_per_ms,json=payPerMs,proto3" json:"pay_per_ms,omitempty"`
 	// The sampling variance of delivery_loss_ms, divided by its square. At most 1.
 	RelativeVariance float64 `protobuf:"fixed64,8,opt,name=relative_variance,json=relativeVariance,proto3" json:"relative_variance,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The receipt's epoch, if the account's issuer did not take the claim in time. The claim then goes to the next issuer,
+	// with those of a later epoch.
+	OriginalEpoch uint64 `protobuf:"varint,9,opt,name=original_epoch,json=originalEpoch,proto3" json:"original_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountClaim) Reset() {
@@ -1271,6 +1274,13 @@ func (x *AccountClaim) GetPayPerMs() float64 {
 func (x *AccountClaim) GetRelativeVariance() float64 {
 	if x != nil {
 		return x.RelativeVariance
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetOriginalEpoch() uint64 {
+	if x != nil {
+		return x.OriginalEpoch
 	}
 	return 0
 }
@@ -1362,7 +1372,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0epublisher_keys\x18\x02 \x03(\fR\rpublisherKeys\"<\n" +
 	"\x19GetPayloadSecretsResponse\x12\x1f\n" +
 	"\vshared_keys\x18\x01 \x03(\fR\n" +
-	"sharedKeys\"\x93\x02\n" +
+	"sharedKeys\"\xba\x02\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1372,7 +1382,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x10delivery_loss_ms\x18\x06 \x01(\x01R\x0edeliveryLossMs\x12\x1c\n" +
 	"\n" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
-	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance2\xba\x05\n" +
+	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance\x12%\n" +
+	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch2\xba\x05\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +

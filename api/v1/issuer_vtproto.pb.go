@@ -496,6 +496,7 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.DeliveryLossMs = m.DeliveryLossMs
 	r.PayPerMs = m.PayPerMs
 	r.RelativeVariance = m.RelativeVariance
+	r.OriginalEpoch = m.OriginalEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1132,6 +1133,9 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 		return false
 	}
 	if this.RelativeVariance != that.RelativeVariance {
+		return false
+	}
+	if this.OriginalEpoch != that.OriginalEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2218,6 +2222,11 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginalEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalEpoch))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RelativeVariance != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RelativeVariance))))
@@ -2703,6 +2712,9 @@ func (m *AccountClaim) SizeVT() (n int) {
 	}
 	if m.RelativeVariance != 0 {
 		n += 9
+	}
+	if m.OriginalEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5246,6 +5258,25 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RelativeVariance = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalEpoch", wireType)
+			}
+			m.OriginalEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

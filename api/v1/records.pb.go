@@ -981,7 +981,7 @@ type Stream struct {
 	RouteVersion uint64 `protobuf:"varint,9,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	// Last report of the publisher: messages per epoch length.
 	MessagesPerEpoch uint64 `protobuf:"varint,10,opt,name=messages_per_epoch,json=messagesPerEpoch,proto3" json:"messages_per_epoch,omitempty"`
-	// Last report of the issuer: live tickets at each position, audit tickets excluded.
+	// Last reports of the issuers: live tickets at each position, audit tickets excluded.
 	SubscriberCounts []uint32 `protobuf:"varint,11,rep,packed,name=subscriber_counts,json=subscriberCounts,proto3" json:"subscriber_counts,omitempty"`
 	// Sum of all StreamCharge shortfalls.
 	TotalShortfall uint64 `protobuf:"varint,12,opt,name=total_shortfall,json=totalShortfall,proto3" json:"total_shortfall,omitempty"`
@@ -1005,8 +1005,10 @@ type Stream struct {
 	Standing *StreamStanding `protobuf:"bytes,22,opt,name=standing,proto3" json:"standing,omitempty"`
 	// Set in the answer to a query, for a stream that is no longer open: the key_change of its last route.
 	LastKeyChange *KeyChange `protobuf:"bytes,23,opt,name=last_key_change,json=lastKeyChange,proto3" json:"last_key_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Under rules 3, the reports that make up the audience. Empty while only the stream's home issuer has subscribers.
+	IssuerAudiences []*IssuerAudience `protobuf:"bytes,24,rep,name=issuer_audiences,json=issuerAudiences,proto3" json:"issuer_audiences,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -1200,6 +1202,98 @@ func (x *Stream) GetLastKeyChange() *KeyChange {
 	return nil
 }
 
+func (x *Stream) GetIssuerAudiences() []*IssuerAudience {
+	if x != nil {
+		return x.IssuerAudiences
+	}
+	return nil
+}
+
+// IssuerAudience is one issuer's last Audience of a stream.
+type IssuerAudience struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	IssuerIndex      uint32                 `protobuf:"varint,1,opt,name=issuer_index,json=issuerIndex,proto3" json:"issuer_index,omitempty"`
+	ReportedAtMs     int64                  `protobuf:"varint,2,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	SubscriberCounts []uint32               `protobuf:"varint,3,rep,packed,name=subscriber_counts,json=subscriberCounts,proto3" json:"subscriber_counts,omitempty"`
+	UnweightedCount  uint32                 `protobuf:"varint,4,opt,name=unweighted_count,json=unweightedCount,proto3" json:"unweighted_count,omitempty"`
+	WebsocketPercent uint32                 `protobuf:"varint,5,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
+	CoveredPercent   uint32                 `protobuf:"varint,6,opt,name=covered_percent,json=coveredPercent,proto3" json:"covered_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *IssuerAudience) Reset() {
+	*x = IssuerAudience{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuerAudience) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuerAudience) ProtoMessage() {}
+
+func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuerAudience.ProtoReflect.Descriptor instead.
+func (*IssuerAudience) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IssuerAudience) GetIssuerIndex() uint32 {
+	if x != nil {
+		return x.IssuerIndex
+	}
+	return 0
+}
+
+func (x *IssuerAudience) GetReportedAtMs() int64 {
+	if x != nil {
+		return x.ReportedAtMs
+	}
+	return 0
+}
+
+func (x *IssuerAudience) GetSubscriberCounts() []uint32 {
+	if x != nil {
+		return x.SubscriberCounts
+	}
+	return nil
+}
+
+func (x *IssuerAudience) GetUnweightedCount() uint32 {
+	if x != nil {
+		return x.UnweightedCount
+	}
+	return 0
+}
+
+func (x *IssuerAudience) GetWebsocketPercent() uint32 {
+	if x != nil {
+		return x.WebsocketPercent
+	}
+	return 0
+}
+
+func (x *IssuerAudience) GetCoveredPercent() uint32 {
+	if x != nil {
+		return x.CoveredPercent
+	}
+	return 0
+}
+
 // StreamStanding is what holds for an open stream at the ledger's time.
 type StreamStanding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1320,7 @@ type StreamStanding struct {
 
 func (x *StreamStanding) Reset() {
 	*x = StreamStanding{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1332,7 @@ func (x *StreamStanding) String() string {
 func (*StreamStanding) ProtoMessage() {}
 
 func (x *StreamStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1345,7 @@ func (x *StreamStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStanding.ProtoReflect.Descriptor instead.
 func (*StreamStanding) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamStanding) GetProblems() []StreamProblem {
@@ -1350,7 +1444,7 @@ type StreamRoute struct {
 
 func (x *StreamRoute) Reset() {
 	*x = StreamRoute{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1456,7 @@ func (x *StreamRoute) String() string {
 func (*StreamRoute) ProtoMessage() {}
 
 func (x *StreamRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1469,7 @@ func (x *StreamRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRoute.ProtoReflect.Descriptor instead.
 func (*StreamRoute) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamRoute) GetStreamId() uint32 {
@@ -1508,7 +1602,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1614,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1627,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyChange) GetTimeMs() int64 {
@@ -1561,7 +1655,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1667,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1680,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1626,7 +1720,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1732,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1745,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -1782,7 +1876,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1888,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1901,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -1982,7 +2076,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2088,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2101,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -2050,7 +2144,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2156,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2169,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -2166,7 +2260,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2272,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2285,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -2254,7 +2348,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2360,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2373,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -2435,7 +2529,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xe7\a\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xb1\b\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2462,7 +2556,15 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x11websocket_percent\x18\x14 \x01(\rR\x10websocketPercent\x12'\n" +
 	"\x0fcovered_percent\x18\x15 \x01(\rR\x0ecoveredPercent\x129\n" +
 	"\bstanding\x18\x16 \x01(\v2\x1d.streamjury.v1.StreamStandingR\bstanding\x12@\n" +
-	"\x0flast_key_change\x18\x17 \x01(\v2\x18.streamjury.v1.KeyChangeR\rlastKeyChange\"\xba\x03\n" +
+	"\x0flast_key_change\x18\x17 \x01(\v2\x18.streamjury.v1.KeyChangeR\rlastKeyChange\x12H\n" +
+	"\x10issuer_audiences\x18\x18 \x03(\v2\x1d.streamjury.v1.IssuerAudienceR\x0fissuerAudiences\"\x87\x02\n" +
+	"\x0eIssuerAudience\x12!\n" +
+	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x12$\n" +
+	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12+\n" +
+	"\x11subscriber_counts\x18\x03 \x03(\rR\x10subscriberCounts\x12)\n" +
+	"\x10unweighted_count\x18\x04 \x01(\rR\x0funweightedCount\x12+\n" +
+	"\x11websocket_percent\x18\x05 \x01(\rR\x10websocketPercent\x12'\n" +
+	"\x0fcovered_percent\x18\x06 \x01(\rR\x0ecoveredPercent\"\xba\x03\n" +
 	"\x0eStreamStanding\x128\n" +
 	"\bproblems\x18\x01 \x03(\x0e2\x1c.streamjury.v1.StreamProblemR\bproblems\x12+\n" +
 	"\x11serving_positions\x18\x02 \x03(\rR\x10servingPositions\x12&\n" +
@@ -2619,7 +2721,7 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
@@ -2632,42 +2734,44 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*RelayEndpoint)(nil),   // 8: streamjury.v1.RelayEndpoint
 	(*StreamSettings)(nil),  // 9: streamjury.v1.StreamSettings
 	(*Stream)(nil),          // 10: streamjury.v1.Stream
-	(*StreamStanding)(nil),  // 11: streamjury.v1.StreamStanding
-	(*StreamRoute)(nil),     // 12: streamjury.v1.StreamRoute
-	(*KeyChange)(nil),       // 13: streamjury.v1.KeyChange
-	(*AuditTarget)(nil),     // 14: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 15: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 16: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 17: streamjury.v1.Period
-	(*Settlement)(nil),      // 18: streamjury.v1.Settlement
-	(*Payment)(nil),         // 19: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 20: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 21: streamjury.v1.RelayPenalties
+	(*IssuerAudience)(nil),  // 11: streamjury.v1.IssuerAudience
+	(*StreamStanding)(nil),  // 12: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 13: streamjury.v1.StreamRoute
+	(*KeyChange)(nil),       // 14: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 15: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 16: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 17: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 18: streamjury.v1.Period
+	(*Settlement)(nil),      // 19: streamjury.v1.Settlement
+	(*Payment)(nil),         // 20: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 21: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 22: streamjury.v1.RelayPenalties
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	6,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	13, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	14, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
 	5,  // 2: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
 	0,  // 3: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	21, // 4: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	22, // 4: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
 	9,  // 5: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
 	1,  // 6: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	11, // 7: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	13, // 8: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	2,  // 9: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	8,  // 10: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	13, // 11: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	8,  // 12: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	15, // 13: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	17, // 14: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	19, // 15: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	20, // 16: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	16, // 17: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 7: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	14, // 8: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	11, // 9: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
+	2,  // 10: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	8,  // 11: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	14, // 12: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	8,  // 13: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	16, // 14: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	18, // 15: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	20, // 16: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	21, // 17: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	17, // 18: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2682,7 +2786,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

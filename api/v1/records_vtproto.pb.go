@@ -299,6 +299,13 @@ func (m *Stream) CloneVT() *Stream {
 		copy(tmpBytes, rhs)
 		r.PreviousPublisherKey = tmpBytes
 	}
+	if rhs := m.IssuerAudiences; rhs != nil {
+		tmpContainer := make([]*IssuerAudience, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IssuerAudiences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -307,6 +314,32 @@ func (m *Stream) CloneVT() *Stream {
 }
 
 func (m *Stream) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *IssuerAudience) CloneVT() *IssuerAudience {
+	if m == nil {
+		return (*IssuerAudience)(nil)
+	}
+	r := new(IssuerAudience)
+	r.IssuerIndex = m.IssuerIndex
+	r.ReportedAtMs = m.ReportedAtMs
+	r.UnweightedCount = m.UnweightedCount
+	r.WebsocketPercent = m.WebsocketPercent
+	r.CoveredPercent = m.CoveredPercent
+	if rhs := m.SubscriberCounts; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SubscriberCounts = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IssuerAudience) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1059,11 +1092,68 @@ func (this *Stream) EqualVT(that *Stream) bool {
 	if !this.LastKeyChange.EqualVT(that.LastKeyChange) {
 		return false
 	}
+	if len(this.IssuerAudiences) != len(that.IssuerAudiences) {
+		return false
+	}
+	for i, vx := range this.IssuerAudiences {
+		vy := that.IssuerAudiences[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &IssuerAudience{}
+			}
+			if q == nil {
+				q = &IssuerAudience{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Stream) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Stream)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IssuerAudience) EqualVT(that *IssuerAudience) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IssuerIndex != that.IssuerIndex {
+		return false
+	}
+	if this.ReportedAtMs != that.ReportedAtMs {
+		return false
+	}
+	if len(this.SubscriberCounts) != len(that.SubscriberCounts) {
+		return false
+	}
+	for i, vx := range this.SubscriberCounts {
+		vy := that.SubscriberCounts[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UnweightedCount != that.UnweightedCount {
+		return false
+	}
+	if this.WebsocketPercent != that.WebsocketPercent {
+		return false
+	}
+	if this.CoveredPercent != that.CoveredPercent {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IssuerAudience) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IssuerAudience)
 	if !ok {
 		return false
 	}
@@ -2281,6 +2371,20 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IssuerAudiences) > 0 {
+		for iNdEx := len(m.IssuerAudiences) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IssuerAudiences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.LastKeyChange != nil {
 		size, err := m.LastKeyChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2456,6 +2560,84 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *IssuerAudience) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IssuerAudience) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IssuerAudience) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CoveredPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredPercent))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.WebsocketPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.UnweightedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnweightedCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.SubscriberCounts) > 0 {
+		var pksize2 int
+		for _, num := range m.SubscriberCounts {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SubscriberCounts {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.ReportedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedAtMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.IssuerIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuerIndex))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3822,6 +4004,44 @@ func (m *Stream) SizeVT() (n int) {
 	if m.LastKeyChange != nil {
 		l = m.LastKeyChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.IssuerAudiences) > 0 {
+		for _, e := range m.IssuerAudiences {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IssuerAudience) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.IssuerIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuerIndex))
+	}
+	if m.ReportedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedAtMs))
+	}
+	if len(m.SubscriberCounts) > 0 {
+		l = 0
+		for _, e := range m.SubscriberCounts {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnweightedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnweightedCount))
+	}
+	if m.WebsocketPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
+	}
+	if m.CoveredPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoveredPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6768,6 +6988,262 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerAudiences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerAudiences = append(m.IssuerAudiences, &IssuerAudience{})
+			if err := m.IssuerAudiences[len(m.IssuerAudiences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IssuerAudience) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IssuerAudience: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IssuerAudience: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerIndex", wireType)
+			}
+			m.IssuerIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuerIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedAtMs", wireType)
+			}
+			m.ReportedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SubscriberCounts = append(m.SubscriberCounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SubscriberCounts) == 0 {
+					m.SubscriberCounts = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SubscriberCounts = append(m.SubscriberCounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriberCounts", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnweightedCount", wireType)
+			}
+			m.UnweightedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnweightedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebsocketPercent", wireType)
+			}
+			m.WebsocketPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WebsocketPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveredPercent", wireType)
+			}
+			m.CoveredPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoveredPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,6 +27,10 @@ type lease struct {
 	withholdingLimit          float64
 	expiresAt                 protocol.Timestamp
 	isReleased, usesWebSocket bool
+	// releasesAt, unless it is 0, is when a holder that has not renewed counts as having moved to another issuer.
+	releasesAt protocol.Timestamp
+	// movedAt is when the holder last came from another issuer, or 0.
+	movedAt protocol.Timestamp
 	// primary is the primary relay of the latest grant, and of every grant from primarySince on. It is 0 if it is unknown.
 	primary      protocol.RelayID
 	primarySince protocol.Timestamp
@@ -224,6 +228,9 @@ func (a *audience) removeExpired(now protocol.Timestamp) {
 		if held.expiresAt <= now {
 			a.removeLease(subscriber)
 			continue
+		}
+		if held.releasesAt != 0 && held.releasesAt <= now {
+			a.releaseLease(held)
 		}
 		a.maxAccessDuration = max(a.maxAccessDuration, held.accessDuration)
 		if totalWeight += a.getWeight(held); held.usesWebSocket {

@@ -46,16 +46,10 @@ func (i *Issuer) readTraffic(ctx context.Context, applied *view.StreamList, inhe
 	}
 	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
 	for _, stream := range list.Streams {
-		var expiredRate uint64
-		if stream.GetRateReportedAtMs() != 0 && !stream.GetStanding().GetIsRateCurrent() {
-			expiredRate = stream.GetMessagesPerEpoch()
-		}
-		reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
-			stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(), expiredRate,
-		}
+		reported[protocol.StreamID(stream.GetId())] = routes.getReportedTraffic(stream)
 	}
 	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
-		if routes.isHome(stream) && time.Now().Before(inheritUntil) {
+		if routes.reportsAudience(stream) && time.Now().Before(inheritUntil) {
 			return routes.Routes[stream]
 		}
 		return nil
@@ -63,9 +57,32 @@ func (i *Issuer) readTraffic(ctx context.Context, applied *view.StreamList, inhe
 	return list
 }
 
+func (r *routeTable) getReportedTraffic(stream *apiv1.Stream) reportedTraffic {
+	figures := reportedTraffic{messagesPerEpoch: stream.GetMessagesPerEpoch(), otherCounts: make([]uint32, len(stream.GetSubscriberCounts()))}
+	if stream.GetRateReportedAtMs() != 0 && !stream.GetStanding().GetIsRateCurrent() {
+		figures.expiredRate = stream.GetMessagesPerEpoch()
+	}
+	home, others := protocol.SplitAudience(stream, uint32(r.getHomeIndex(protocol.StreamID(stream.GetId()))))
+	for _, report := range append(others, home) {
+		if int(report.GetIssuerIndex()) == r.issuerIndex {
+			figures.subscriberCounts, figures.unweightedCount = report.GetSubscriberCounts(), report.GetUnweightedCount()
+			figures.webSocketPercent, figures.coveredPercent = report.GetWebsocketPercent(), report.GetCoveredPercent()
+		} else if report != home {
+			for position := range figures.otherCounts {
+				figures.otherCounts[position] += getCount(report.GetSubscriberCounts(), position)
+			}
+		}
+	}
+	// The total shows how much of the home issuer's report still counts.
+	for position, totalCount := range stream.GetSubscriberCounts() {
+		figures.otherCounts[position] = max(figures.otherCounts[position], totalCount-min(totalCount, getCount(figures.subscriberCounts, position)))
+	}
+	return figures
+}
+
 // submitAudiences reports whether the ledger accepted everything.
 func (i *Issuer) submitAudiences(ctx context.Context, tick int, isConfirmationDue bool) bool {
-	due := i.audiences.collectDueAudiences(tick, i.getRoutes().isHome)
+	due := i.audiences.collectDueAudiences(tick, i.getRoutes().reportsAudience)
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
 	batches, hasRules2 := slices.Collect(slices.Chunk(due, traffic.MaxReportSize)), i.getRoutes().Status.GetRulesVersion() >= 2
@@ -126,7 +143,7 @@ func (t *audienceTable) clearInherited() {
 	}
 }
 
-func (t *audienceTable) collectDueAudiences(tick int, isHome func(protocol.StreamID) bool) (due []*apiv1.Audience) {
+func (t *audienceTable) collectDueAudiences(tick int, reportsAudience func(protocol.StreamID) bool) (due []*apiv1.Audience) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for stream, a := range t.audiences {
@@ -138,7 +155,7 @@ func (t *audienceTable) collectDueAudiences(tick int, isHome func(protocol.Strea
 		for position, count := range counts {
 			isDue = isDue || traffic.IsReportDue(tick, uint64(getCount(t.reported[stream].subscriberCounts, position)), uint64(count))
 		}
-		if isDue && isHome(stream) {
+		if isDue && reportsAudience(stream) {
 			due = append(due, &apiv1.Audience{
 				StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount, WebsocketPercent: a.webSocketPercent, CoveredPercent: a.coveredPercent,
 			})
@@ -153,8 +170,8 @@ func (t *audienceTable) markReported(audiences []*apiv1.Audience) {
 	for _, audience := range audiences {
 		stream := protocol.StreamID(audience.GetStreamId())
 		t.reported[stream] = reportedTraffic{
-			t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount(), audience.GetWebsocketPercent(), audience.GetCoveredPercent(),
-			t.reported[stream].expiredRate,
+			t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), t.reported[stream].otherCounts,
+			audience.GetUnweightedCount(), audience.GetWebsocketPercent(), audience.GetCoveredPercent(), t.reported[stream].expiredRate,
 		}
 	}
 }

@@ -70,8 +70,8 @@ type leaseRequest struct {
 	// previous is a genuine ticket of the subscriber, or nil.
 	previous *apiv1.Ticket
 	// isKeyHolder verifies that the request comes from the holder of the subscriber key. It is nil without previous.
-	isKeyHolder    func() bool
-	now, expiresAt protocol.Timestamp
+	isKeyHolder                func() bool
+	now, expiresAt, releasesAt protocol.Timestamp
 }
 
 func newAudienceTable(maxLeases, maxAccountLeases int, leaseDuration time.Duration) *audienceTable {
@@ -121,7 +121,12 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed := &lease{
 		account: request.account, withholdingLimit: request.withholdingLimit, usesWebSocket: request.usesWebSocket,
-		expiresAt: request.expiresAt, accessDuration: request.accessDuration,
+		expiresAt: request.expiresAt, releasesAt: request.releasesAt, accessDuration: request.accessDuration,
+	}
+	if held != nil && !held.isReleased {
+		renewed.movedAt = held.movedAt
+	} else if request.previous != nil && t.reported != nil && a.getPosition(protocol.Slot(request.previous.GetSlot())).InheritedCount == 0 {
+		renewed.movedAt = request.now
 	}
 	t.isBilling = t.isBilling || renewed.isBilled()
 	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.Positions))) {

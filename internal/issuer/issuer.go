@@ -147,7 +147,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	}
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
-		i.audiences.refreshLoads(routes.Routes, routes.isHome, now)
+		i.audiences.refreshLoads(routes.Routes, routes.reportsAudience, now)
 		i.auditTickets.removeExpired(now)
 		i.advanceWithholding(routes, now)
 		for _, ticks := range []chan struct{}{submissionTicks, deliveryTicks} {

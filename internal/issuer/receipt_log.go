@@ -46,6 +46,7 @@ type loggedSender struct {
 	RightProbability float64              `json:"right_probability"`
 	AssignedUntil    protocol.Timestamp   `json:"assigned_until_ms"`
 	AssignedPeriods  []withholding.Period `json:"assigned_periods,omitempty"`
+	MovedAt          protocol.Timestamp   `json:"moved_at_ms,omitempty"`
 }
 
 type loggedTick struct {
@@ -64,16 +65,16 @@ type loggedLoad struct {
 	KeyChange          *apiv1.KeyChange  `json:"key_change,omitempty"`
 	RouteVersion       uint64            `json:"route_version,omitempty"`
 	IsPublisherStopped bool              `json:"publisher_stopped,omitempty"`
-	// Positions holds each relay's ID, subscriber count and billed count.
-	Positions [][3]float64 `json:"positions"`
+	// Positions holds each relay's ID, subscriber count, billed count and the other issuers' count.
+	Positions [][4]float64 `json:"positions"`
 }
 
 func newLoggedTick(tick withholding.Tick, loads []withholding.StreamLoad) *loggedTick {
 	logged := &loggedTick{tick.Now, tick.Status.GetTimeMs(), tick.Status.GetLaunchTimeMs(), tick.Status.GetSealedRound(), make([]loggedLoad, len(loads))}
 	for index, load := range loads {
-		positions := make([][3]float64, len(load.Positions))
+		positions := make([][4]float64, len(load.Positions))
 		for index, position := range load.Positions {
-			positions[index] = [3]float64{float64(position.Relay), position.SubscriberCount, position.BilledCount}
+			positions[index] = [4]float64{float64(position.Relay), position.SubscriberCount, position.BilledCount, position.OtherCount}
 		}
 		logged.Loads[index] = loggedLoad{load.Stream, load.IsHome, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, load.RouteVersion, load.IsPublisherStopped, positions}
 	}
@@ -85,7 +86,7 @@ func (t *loggedTick) decode() (withholding.Tick, []withholding.StreamLoad) {
 	for index, load := range t.Loads {
 		positions := make([]withholding.PositionLoad, len(load.Positions))
 		for index, position := range load.Positions {
-			positions[index] = withholding.PositionLoad{Relay: protocol.RelayID(position[0]), SubscriberCount: position[1], BilledCount: position[2]}
+			positions[index] = withholding.PositionLoad{Relay: protocol.RelayID(position[0]), SubscriberCount: position[1], BilledCount: position[2], OtherCount: position[3]}
 		}
 		loads[index] = withholding.StreamLoad{
 			Stream: load.Stream, IsHome: load.IsHome, MessagesPerEpoch: load.MessagesPerEpoch, PayPerEpoch: load.PayPerEpoch, KeyChange: load.KeyChange,

@@ -23,7 +23,7 @@ const forwardingTicks = traffic.TicksPerEpoch / 4
 // errLoading answers the receipts and claims that arrive before loadClaims has ended.
 var errLoading = errors.New("the issuer is loading its receipts")
 
-// receiptTable holds an issuer's share of both stages of package withholding: the receipts of its home streams, and
+// receiptTable holds an issuer's share of both stages of package withholding: the receipts of its subscribers, and
 // the claims of its home accounts. It is safe for concurrent use, and reads no clock.
 type receiptTable struct {
 	parameters *apiv1.Parameters
@@ -42,7 +42,7 @@ type receiptTable struct {
 type receiptState struct {
 	launchTime protocol.Timestamp
 	receipts   *withholding.Table
-	// routes holds each version of a home stream's route that a tick of the epoch showed.
+	// routes holds each version of a stream's route that a tick of the epoch showed.
 	routes map[streamEpoch][]*apiv1.StreamRoute
 	// loadedReceipts were accepted before a restart, which their senders' new leases do not show.
 	loadedReceipts map[receiptID]bool
@@ -51,6 +51,8 @@ type receiptState struct {
 	acceptedBatches       map[forwardedBatch]bool
 	// batches wait for the ledger, oldest first.
 	batches []*apiv1.WithholdPay
+	// issuerCount is 0 unless the rules let the next issuer submit the claims of one that is down.
+	issuerCount int
 	// Each stage has closed the epochs up to these.
 	sealedEpoch, weighedEpoch, limitedEpoch protocol.Epoch
 	// recentWeighedEpochs holds weighedEpoch after each of the last forwardingTicks ticks.
@@ -141,7 +143,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	sender := withholding.Subscription{
 		Stream: id.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
 		RightProbability: holder.receiptRightProbability, AssignedUntil: holder.getAssignmentEnd(id.relay, now),
-		AssignedPeriods: holder.listAssignedPeriods(id.relay, now),
+		AssignedPeriods: holder.listAssignedPeriods(id.relay, now), MovedAt: holder.movedAt,
 	}
 	t.mutex.Lock()
 	err := t.checkReceiptLocked(id, holder.slot, current)
@@ -168,6 +170,13 @@ func (t *receiptTable) checkReceiptLocked(id receiptID, slot protocol.Slot, curr
 		return fmt.Errorf("relay %d was not the subscription's primary in epoch %d", id.relay, id.epoch)
 	}
 	return t.checkCapacityLocked(1)
+}
+
+// enableFailover needs rules 3, which apply only the first of two different batches with one ID.
+func (t *receiptTable) enableFailover(issuerCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.issuerCount = issuerCount
 }
 
 // advanceStages runs after each recordTick. The receipts of the epochs up to dueEpoch have arrived, and the tick has
@@ -197,11 +206,33 @@ func (t *receiptTable) sealReceiptsLocked(last protocol.Epoch) {
 }
 
 func (t *receiptTable) weighReceiptsLocked(last protocol.Epoch) {
+	if last > t.weighedEpoch && t.issuerCount > 1 {
+		t.requeueClaimsLocked(last)
+	}
 	t.weighedEpoch = max(t.weighedEpoch, last)
 	for epoch, claims := range t.receipts.CloseEpochs(last) {
 		t.weighedClaims[epoch], t.isUnsaved = append(t.weighedClaims[epoch], claims...), true
 	}
 	maps.DeleteFunc(t.weighedClaims, func(epoch protocol.Epoch, _ []*apiv1.AccountClaim) bool { return epoch+maxClaimEpochs <= last })
+}
+
+// requeueClaimsLocked moves the claims that their accounts' issuers have not taken since an earlier weighing to nextEpoch.
+// That is the last one whose batches reach the ledger in time.
+func (t *receiptTable) requeueClaimsLocked(nextEpoch protocol.Epoch) {
+	for _, epoch := range slices.Sorted(maps.Keys(t.weighedClaims)) {
+		if epoch > t.limitedEpoch {
+			break
+		}
+		for _, claim := range t.weighedClaims[epoch] {
+			if claim.GetOriginalEpoch() == 0 {
+				requeued := claim.CloneVT() // A sender may still hold claim.
+				requeued.OriginalEpoch = uint64(epoch)
+				t.weighedClaims[nextEpoch] = append(t.weighedClaims[nextEpoch], requeued)
+			}
+		}
+		delete(t.weighedClaims, epoch)
+		t.isUnsaved = true
+	}
 }
 
 // claimDelivery holds the claims of one epoch whose accounts have one home issuer.
@@ -211,7 +242,11 @@ type claimDelivery struct {
 }
 
 func newClaimDelivery(epoch protocol.Epoch, claim *apiv1.AccountClaim, issuerCount int) claimDelivery {
-	return claimDelivery{epoch, int(claim.GetAccount() % uint64(issuerCount)), issuerCount}
+	issuerIndex := int(claim.GetAccount() % uint64(issuerCount))
+	if claim.GetOriginalEpoch() != 0 {
+		issuerIndex = (issuerIndex + 1) % issuerCount
+	}
+	return claimDelivery{epoch, issuerIndex, issuerCount}
 }
 
 // listDeliveries returns the weighed claims, in the same order at each call, until removeDelivery.
@@ -276,14 +311,29 @@ func (t *receiptTable) limitClaimsLocked(last protocol.Epoch, issuerIndex int) {
 		if epoch > last {
 			break
 		}
-		batchID := uint64(epoch)<<32 | uint64(issuerIndex)<<16
-		for sums := range slices.Chunk(withholding.SumClaims(t.claims[epoch]), rules.MaxReportedRelays) {
-			batchID++
-			t.batches = append(t.batches, &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: batchID, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: sums})
+		byOriginalEpoch := map[uint64][]*apiv1.AccountClaim{}
+		for _, claim := range t.claims[epoch] {
+			byOriginalEpoch[claim.GetOriginalEpoch()] = append(byOriginalEpoch[claim.GetOriginalEpoch()], claim)
+		}
+		for _, originalEpoch := range slices.Sorted(maps.Keys(byOriginalEpoch)) {
+			if originalEpoch == 0 {
+				t.queueBatchesLocked(epoch, issuerIndex, byOriginalEpoch[0])
+			} else if t.issuerCount > 0 {
+				// With the previous issuer's IDs an account's limit applies once, even if that issuer submits its batches too.
+				t.queueBatchesLocked(protocol.Epoch(originalEpoch), (issuerIndex+t.issuerCount-1)%t.issuerCount, byOriginalEpoch[originalEpoch])
+			}
 		}
 		delete(t.claims, epoch)
 	}
 	t.batches = slices.DeleteFunc(t.batches, func(batch *apiv1.WithholdPay) bool { return batch.GetEpoch()+maxClaimEpochs <= uint64(last) })
+}
+
+func (t *receiptTable) queueBatchesLocked(epoch protocol.Epoch, issuerIndex int, claims []*apiv1.AccountClaim) {
+	batchID := uint64(epoch)<<32 | uint64(issuerIndex)<<16
+	for sums := range slices.Chunk(withholding.SumClaims(claims), rules.MaxReportedRelays) {
+		batchID++
+		t.batches = append(t.batches, &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: batchID, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: sums})
+	}
 }
 
 func (t *receiptTable) listBatches() []*apiv1.WithholdPay {

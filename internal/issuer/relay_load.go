@@ -12,8 +12,9 @@ import (
 
 // reportedTraffic is what the ledger holds about one stream.
 type reportedTraffic struct {
-	messagesPerEpoch                                  uint64
-	subscriberCounts                                  []uint32
+	messagesPerEpoch uint64
+	// otherCounts holds the subscribers of the other issuers. The remaining counts are this issuer's report.
+	subscriberCounts, otherCounts                     []uint32
 	unweightedCount, webSocketPercent, coveredPercent uint32
 	// expiredRate is the ledger's rate if the publisher no longer confirms it, and otherwise 0. It counts as
 	// messagesPerEpoch, except while the relays show that the publisher has stopped.
@@ -74,12 +75,12 @@ func (t *audienceTable) drawTermsLocked(a *audience, request leaseRequest, held 
 }
 
 // refreshLoads drops the expired leases and the closed streams, and recomputes the weights and the relays' loads.
-// The weights of a stream for which isHome is false come from the ledger.
-func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamRoute, isHome func(protocol.StreamID) bool, now protocol.Timestamp) {
+// The weights of the other issuers' subscribers come from the ledger, and replace this one's where reportsAudience is false.
+func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamRoute, reportsAudience func(protocol.StreamID) bool, now protocol.Timestamp) {
 	t.weighBilledLeases(now)
 	for stream, route := range routes { // The mutex is free between streams, since there are millions of leases.
 		t.mutex.Lock()
-		if isHome(stream) || t.audiences[stream] != nil {
+		if reportsAudience(stream) || t.audiences[stream] != nil {
 			a := t.openAudienceLocked(route)
 			a.removeExpired(now)
 			a.coveredPercent = a.measureCoveredPercent(route.GetPayPerEpoch(), t.reported[stream].coveredPercent)
@@ -103,11 +104,11 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 	var deliveries float64
 	for stream, route := range routes {
 		traffic := t.reported[stream]
-		if isHome(stream) {
+		if reportsAudience(stream) {
 			traffic.subscriberCounts, _ = t.openAudienceLocked(route).getWeightedCounts()
 		}
 		for position, relay := range route.GetRelays() {
-			weightedCount := getCount(traffic.subscriberCounts, position)
+			weightedCount := getCount(traffic.subscriberCounts, position) + getCount(traffic.otherCounts, position)
 			var ticketCount int
 			if a := t.audiences[stream]; a != nil && position < len(a.Positions) {
 				counts := a.Positions[position]

@@ -29,10 +29,19 @@ func (r *routeTable) getIssuerAddresses() []string {
 	return r.GetOwnSponsor().GetServices().GetIssuerAddresses()
 }
 
-// isHome reports whether stream is open, and this issuer counts its audience.
+func (r *routeTable) getHomeIndex(stream protocol.StreamID) int {
+	return int(stream) % max(1, len(r.getIssuerAddresses()))
+}
+
+// isHome reports whether stream is open, and its subscribers use this issuer when they can.
 func (r *routeTable) isHome(stream protocol.StreamID) bool {
-	issuerCount := len(r.getIssuerAddresses())
-	return r.Routes[stream] != nil && issuerCount > 0 && int(stream)%issuerCount == r.issuerIndex
+	return r.Routes[stream] != nil && len(r.getIssuerAddresses()) > 0 && r.getHomeIndex(stream) == r.issuerIndex
+}
+
+// reportsAudience reports whether stream is open, and the ledger counts this issuer's subscribers of it. Before rules 3
+// a report would replace the home issuer's.
+func (r *routeTable) reportsAudience(stream protocol.StreamID) bool {
+	return r.isHome(stream) || r.Routes[stream] != nil && r.issuerIndex < len(r.getIssuerAddresses()) && r.Status.GetRulesVersion() >= 3
 }
 
 // getRoutes returns the table of the view's latest snapshot.

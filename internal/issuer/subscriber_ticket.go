@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -23,6 +24,8 @@ const (
 	minTicketLifetime = 5 * time.Second
 	// publisherClockTolerance widens the hours of a grant's payload keys.
 	publisherClockTolerance = 5 * time.Minute
+	// fastRenewalsPerLease is how often a subscriber renews in one lease duration while a better grant may be available.
+	fastRenewalsPerLease = 10
 )
 
 // getMaxLeaseDuration returns the longest lifetime of a grant's first ticket. Subscribers renew after about two epochs.
@@ -69,16 +72,18 @@ func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequ
 	}
 	grant, err := i.issueGrant(request, claims, route, now)
 	if addresses := routes.getIssuerAddresses(); errors.Is(err, errNoCapacity) && !request.GetRefusesRedirect() && len(addresses) > 1 {
-		// Each of the other issuers has its own share of the relays' capacity.
-		return newRedirect(addresses[(routes.issuerIndex+1+rand.N(len(addresses)-1))%len(addresses)]), nil
+		// Each of the other issuers has its own share of the relays' capacity. A subscriber gets the same one at each
+		// renewal, because its lease at a previous one would use up capacity there too.
+		offset := 1 + int(binary.BigEndian.Uint16(request.GetSubscriberKey()))%(len(addresses)-1)
+		return newRedirect(addresses[(routes.issuerIndex+offset)%len(addresses)]), nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	grant.LaunchTimeMs, grant.LedgerTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), routes.Status.GetTimeMs(), !i.config.View.IsConnected()
 	if !isHome || (grant.MinReceiptMillionths > 0 && grant.LaunchTimeMs == 0) {
-		// Only the home issuer counts the subscriber, and receipts need the epochs.
-		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/10)))
+		// The subscriber returns to the home issuer as soon as it can, and receipts need the epochs.
+		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/fastRenewalsPerLease)))
 	}
 	i.tickets.WithLabelValues("issued").Inc()
 	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_Grant{Grant: grant}}, nil
@@ -100,6 +105,9 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	renewal := leaseRequest{
 		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit, receiptDraw: i.hasher.drawReceiptRight(account, now),
 		usesWebSocket: request.GetWebsocket(), accessDuration: accessDuration, keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
+	}
+	if routes := i.getRoutes(); routes.reportsAudience(stream.ID) && !routes.isHome(stream.ID) {
+		renewal.releasesAt = now.Add(2 * getMaxLeaseDuration(i.epochLength) / fastRenewalsPerLease) // One renewal may fail.
 	}
 	if previous := request.GetPreviousTicket(); previous != nil {
 		if holder, err := i.withPreviousKey(stream, route).Authenticate(previous); err == nil && holder == subscriber {

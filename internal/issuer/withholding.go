@@ -106,6 +106,7 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	for index, relay := range relays {
 		load.Positions[index].Relay = protocol.RelayID(relay.GetRelayId())
 		load.Positions[index].SubscriberCount = float64(getCount(t.reported[stream].subscriberCounts, index))
+		load.Positions[index].OtherCount = float64(getCount(t.reported[stream].otherCounts, index))
 	}
 	if isHome {
 		a := t.openAudienceLocked(route)
@@ -162,13 +163,16 @@ func (i *Issuer) advanceWithholding(routes *routeTable, now protocol.Timestamp) 
 	}
 	loads := make([]withholding.StreamLoad, 0, len(routes.Routes))
 	for stream, route := range routes.Routes {
-		load, isKnown := i.audiences.measureStreamLoad(route, routes.isHome(stream))
+		load, isKnown := i.audiences.measureStreamLoad(route, routes.reportsAudience(stream))
 		if !isKnown { // A tick without the loads would hide a route change.
 			return
 		}
 		loads = append(loads, load)
 	}
 	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status}, routes.Routes, loads)
+	if routes.Status.GetRulesVersion() >= 3 {
+		i.receipts.enableFailover(len(routes.getIssuerAddresses()))
+	}
 	getEndedEpoch := func(instant protocol.Timestamp) protocol.Epoch { return max(1, schedule.GetEpoch(instant)) - 1 }
 	i.receipts.advanceStages(getEndedEpoch(now.Add(-i.getReceiptDelay())), getEndedEpoch(protocol.Timestamp(routes.Status.GetTimeMs())), i.config.ShardIndex)
 }

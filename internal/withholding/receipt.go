@@ -24,6 +24,8 @@ type Subscription struct {
 	AssignedUntil protocol.Timestamp
 	// AssignedPeriods are the recent periods in which it can have done so.
 	AssignedPeriods []Period
+	// MovedAt is when the subscription last came from another issuer, or 0.
+	MovedAt protocol.Timestamp
 }
 
 // Period is an interval of network time.
@@ -99,7 +101,11 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			// The reported rate can be too high or too low, and must not enlarge the loss in either case.
 			epochMs := float64(t.epochLength.Milliseconds())
 			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/max(minMessages, float64(stream.messagesPerEpoch)))
-			sampleShare, deliveryShare := peaks[relay].getShares(stream.messagesPerEpoch)
+			load := &peaks[relay].Load
+			if receipt.MovedAt > t.getSchedule().GetEnd(epoch-1) {
+				load = &peaks[relay].total // It is not in this issuer's sample of billed subscriptions, and stands only for itself.
+			}
+			sampleShare, deliveryShare := load.getShares(stream.messagesPerEpoch)
 			// With both shares, loss that is confined to some subscriptions weighs at least its deliveries.
 			weight := count * (sampleShare + deliveryShare)
 			claim := &apiv1.AccountClaim{

@@ -1,7 +1,7 @@
 // Package withholding turns billed subscribers' receipts into claims on their relays' time, which the ledger prices.
 //
-// A relay's billed subscriptions are a sample of its service, so a claim is their weighted mean. A stream's home issuer
-// weighs its receipts in a Table. An account's home issuer then applies the account's limit in SumClaims. The package
+// A relay's billed subscriptions are a sample of its service, so a claim is their weighted mean. Each issuer
+// weighs its subscribers' receipts in a Table. An account's home issuer then applies the account's limit in SumClaims. The package
 // reads no clock, and the trials run it too.
 package withholding
 
@@ -42,6 +42,8 @@ type PositionLoad struct {
 	// SubscriberCount includes the free subscriptions that count toward the audit's weights. BilledCount is known only
 	// for a home stream.
 	SubscriberCount, BilledCount float64
+	// OtherCount more subscriptions send their receipts to other issuers.
+	OtherCount float64
 }
 
 // Table holds an issuer's receipts, and the loads that weigh them, until their epoch closes. It is not safe for
@@ -72,8 +74,10 @@ type streamRecord struct {
 
 // positionRecord keeps each tick's counts, because the rates that weigh them are known only after the epoch.
 type positionRecord struct {
-	relay                          protocol.RelayID
-	subscriberCounts, billedCounts [traffic.TicksPerEpoch]float32
+	relay                                       protocol.RelayID
+	subscriberCounts, billedCounts, otherCounts [traffic.TicksPerEpoch]float32
+	// maxOtherShare is the other issuers' greatest share of the position until the epoch is sealed.
+	maxOtherShare float64
 }
 
 // NewTable returns an empty Table for a network with the given parameters.
@@ -109,9 +113,14 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	if previous := t.epochs[epoch-1]; previous != nil && slot <= traffic.ReadTicks {
 		previousStreams = previous.streams
 	}
+	previousRecord := t.epochs[epoch-1]
 	record, pay := t.openEpoch(epoch), map[protocol.RelayID]float64{}
 	for load := range loads {
 		record.recordStream(slot, load)
+		record.recordOtherShares(load)
+		if previousRecord != nil {
+			previousRecord.recordOtherShares(load) // Its receipts go to the issuer that the subscriber has now.
+		}
 		if previous := previousStreams[load.Stream]; previous != nil {
 			previous.recordRate(load.MessagesPerEpoch)
 		}
@@ -145,6 +154,20 @@ func (e *epochRecord) recordStream(slot int, load StreamLoad) {
 		}
 		stream.positions[index].subscriberCounts[slot] = float32(max(position.SubscriberCount, position.BilledCount))
 		stream.positions[index].billedCounts[slot] = float32(position.BilledCount)
+		stream.positions[index].otherCounts[slot] = float32(position.OtherCount)
+	}
+}
+
+func (e *epochRecord) recordOtherShares(load StreamLoad) {
+	stream := e.streams[load.Stream]
+	for _, position := range load.Positions {
+		if stream == nil || position.OtherCount == 0 {
+			continue
+		}
+		if index := stream.findPosition(position.Relay); index >= 0 {
+			share := position.OtherCount / (position.OtherCount + max(position.SubscriberCount, position.BilledCount))
+			stream.positions[index].maxOtherShare = max(stream.positions[index].maxOtherShare, share)
+		}
 	}
 }
 

@@ -38,18 +38,21 @@ func (l *Load) getShares(messagesPerEpoch uint64) (sampleShare, deliveryShare fl
 	return own.sampleWeight / max(own.sampleWeight, l.sampleWeight), own.deliveriesPerEpoch / max(own.deliveriesPerEpoch, l.deliveriesPerEpoch)
 }
 
-// tickLoad is a relay's load at one tick: all subscriptions, those of home streams, and the billed ones among those.
-type tickLoad struct{ total, home, billed Load }
+// tickLoad is a relay's load at one tick: all subscriptions, those of this issuer, and the billed ones among those.
+// exclusive is the part of billed that no other issuer had at any tick.
+type tickLoad struct{ total, home, billed, exclusive Load }
 
 // peakLoad is what one of a relay's billed subscriptions is a share of. homeShare is the sum of this issuer's shares.
 type peakLoad struct {
 	Load
 	homeShare float64
+	// total is the greatest load of all subscriptions.
+	total Load
 }
 
 // measurePeaks returns each relay's greatest load in the epoch. The shares of the subscriptions that existed at any one
 // time then add up to at most 1, so their claims for an outage add up to at most its length (P8). Each issuer claims
-// its home streams' part of that.
+// its subscribers' part of that.
 func (e *epochRecord) measurePeaks() map[protocol.RelayID]*peakLoad {
 	loads := map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad{}
 	for _, receipt := range e.receipts {
@@ -63,10 +66,12 @@ func (e *epochRecord) measurePeaks() map[protocol.RelayID]*peakLoad {
 			position := &stream.positions[index]
 			ticks := loads[position.relay]
 			for slot := 0; ticks != nil && slot < len(ticks); slot++ {
-				count := float64(position.subscriberCounts[slot])
-				if ticks[slot].total.AddSubscriptions(count, stream.messagesPerEpoch); stream.isHome {
+				count, billedCount := float64(position.subscriberCounts[slot]), float64(position.billedCounts[slot])
+				totalCount := count + float64(position.otherCounts[slot])
+				if ticks[slot].total.AddSubscriptions(totalCount, stream.messagesPerEpoch); stream.isHome && count > 0 {
 					ticks[slot].home.AddSubscriptions(count, stream.messagesPerEpoch)
-					ticks[slot].billed.AddSubscriptions(float64(position.billedCounts[slot]), stream.messagesPerEpoch)
+					ticks[slot].billed.AddSubscriptions(billedCount, stream.messagesPerEpoch)
+					ticks[slot].exclusive.AddSubscriptions(billedCount*(totalCount*(1-position.maxOtherShare)/count), stream.messagesPerEpoch)
 				}
 			}
 		}
@@ -75,11 +80,12 @@ func (e *epochRecord) measurePeaks() map[protocol.RelayID]*peakLoad {
 	for relay, ticks := range loads {
 		peak := new(peakLoad)
 		for _, tick := range ticks {
+			peak.total = Load{max(peak.total.sampleWeight, tick.total.sampleWeight), max(peak.total.deliveriesPerEpoch, tick.total.deliveriesPerEpoch)}
 			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))
 			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(minMessages, tick.home.deliveriesPerEpoch))
 		}
 		for _, tick := range ticks {
-			peak.homeShare = max(peak.homeShare, tick.billed.sampleWeight/max(minMessages, peak.sampleWeight))
+			peak.homeShare = max(peak.homeShare, tick.exclusive.sampleWeight/max(minMessages, peak.sampleWeight))
 		}
 		peaks[relay] = peak
 	}

@@ -3,7 +3,6 @@ package datapath_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,29 +10,8 @@ import (
 
 	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/issuer"
-	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/subscriber"
 )
-
-func TestSubscriberOfAnotherIssuerCountsTowardTheAudience(t *testing.T) {
-	n := startNetwork(t, networkOptions{})
-	n.waitForIssuers()
-	n.issuers[int(n.stream)%issuerCount].stop()
-	n.subscribe()
-	time.Sleep(3 * traffic.GetTickInterval(n.epochLength)) // The home issuer reports a first subscriber at its next tick.
-
-	stream, err := n.ledger.Client.GetStream(n.ctx, n.stream)
-	require.NoError(t, err)
-	subscriberCount := stream.GetUnweightedSubscriberCount()
-	for _, count := range stream.GetSubscriberCounts() {
-		subscriberCount += count
-	}
-	var violation error
-	if subscriberCount != 1 {
-		violation = fmt.Errorf("the ledger counts %d subscribers, expected 1", subscriberCount)
-	}
-	expectedfailure.Require(t, "other-issuers-subscribers-uncounted", violation)
-}
 
 func TestTicketEndsWithItsTokenSecret(t *testing.T) {
 	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})

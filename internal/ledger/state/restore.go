@@ -159,8 +159,9 @@ func (s *State) restoreStream(stored *statepb.StreamState) error {
 	if record.Status == apiv1.StreamStatus_STREAM_STATUS_OPEN {
 		positionCount = int(record.Settings.RelayCount)
 	}
-	if len(record.RelayIds) != positionCount || len(stored.PeriodStarts) != positionCount ||
-		len(record.SubscriberCounts) != 0 && len(record.SubscriberCounts) != positionCount {
+	hasWrongLength := func(counts []uint32) bool { return len(counts) != 0 && len(counts) != positionCount }
+	if len(record.RelayIds) != positionCount || len(stored.PeriodStarts) != positionCount || hasWrongLength(record.SubscriberCounts) ||
+		slices.ContainsFunc(record.IssuerAudiences, func(report *apiv1.IssuerAudience) bool { return hasWrongLength(report.SubscriberCounts) }) {
 		return fmt.Errorf("stream %d has a list whose length is not its position count %d", record.Id, positionCount)
 	}
 	s.addStream(stored)

@@ -112,6 +112,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 		if len(s.header.UnobservedPeriods) == 0 || !current.isOpen() {
 			current.CreditedUntilMs = nil
 		}
+		s.expireAudiences(current)
 		current.updateWeight()
 		for _, relayID := range current.Record.RelayIds {
 			if relayID != 0 {

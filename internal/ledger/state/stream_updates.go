@@ -116,15 +116,10 @@ func (s *State) applyDeferredSettings(changed *stream) {
 func (s *State) resizeStream(resized *stream, relayCount uint32) {
 	record := resized.Record
 	if len(record.SubscriberCounts) > 0 {
-		var totalCount uint64
-		for _, count := range record.SubscriberCounts {
-			totalCount += uint64(count)
-		}
-		counts := make([]uint32, relayCount)
-		for position := range counts {
-			counts[position] = uint32(min((totalCount+uint64(position))/uint64(relayCount), 1<<32-1))
-		}
-		s.setTraffic(resized, record.MessagesPerEpoch, counts)
+		s.setTraffic(resized, record.MessagesPerEpoch, spreadCounts(record.SubscriberCounts, relayCount))
+	}
+	for _, report := range record.IssuerAudiences {
+		report.SubscriberCounts = spreadCounts(report.SubscriberCounts, relayCount)
 	}
 	record.Settings.RelayCount = relayCount
 	s.setPositionCount(resized, int(relayCount))

@@ -162,6 +162,7 @@ func (s *State) stopStream(closed *stream) {
 	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--
 	s.setTraffic(closed, record.MessagesPerEpoch, nil)
+	record.IssuerAudiences = nil
 	record.Status, record.NextPayPerEpoch, record.NextRelayCount = apiv1.StreamStatus_STREAM_STATUS_CLOSING, 0, 0
 	s.markRouteChanged(closed)
 	if s.header.Epoch == 0 {

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -88,9 +87,7 @@ func (s *State) reportAudiences(signer identity.PublicKey, report *apiv1.ReportA
 	}
 	for _, audience := range audiences {
 		if reported := lookUp(s.streams, audience.StreamId); reported.isOpen() {
-			reported.Record.AudienceReportedAtMs, reported.Record.CoveredPercent = s.getReportTimeMs(), audience.CoveredPercent
-			reported.Record.UnweightedSubscriberCount, reported.Record.WebsocketPercent = audience.UnweightedCount, audience.WebsocketPercent
-			s.setTraffic(reported, reported.Record.MessagesPerEpoch, slices.Clone(audience.SubscriberCounts))
+			s.recordAudience(reported, report.GetIssuerIndex(), audience)
 		}
 	}
 	return nil

@@ -56,6 +56,10 @@ type ruleSet struct {
 	extendsUnpaidRequests bool
 	// retiresKeys rejects a node key that was replaced, a stream's former publisher key, and the key of a ledger member that is leaving.
 	retiresKeys bool
+	// sumsIssuerAudiences counts the subscribers of each issuer, not only those of a stream's home issuer.
+	sumsIssuerAudiences bool
+	// ignoresReusedBatchIDs applies one WithholdPay for each batch_id, also if a later one names other relays.
+	ignoresReusedBatchIDs bool
 	// datesServiceKeys records when a service key was replaced, which tells an issuer whether a closed stream ever had it.
 	datesServiceKeys bool
 	// excusesOverload withholds no pay for subscribers that a relay refuses because several sponsors exceed its capacity.
@@ -148,6 +152,8 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.defersRepeatFees = false
 		rules.extendsUnpaidRequests = true
 		rules.retiresKeys = true
+		rules.sumsIssuerAudiences = true
+		rules.ignoresReusedBatchIDs = true
 		rules.datesServiceKeys = true
 		rules.excusesOverload = true
 		rules.listsUnpaidRelays = true

@@ -76,9 +76,11 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 		return transaction.Reject(transaction.Malformed, "cause is %v, expected WITHHOLDING_CAUSE_RECEIPTS or WITHHOLDING_CAUSE_PATH_FAULTS", cause)
 	}
 	_, lastEpoch := s.getJoinedEpochs(batch.Epoch)
-	if slices.ContainsFunc(batch.Claims, func(claim *apiv1.WithholdingClaim) bool {
-		return slices.Contains(lookUp(s.relays, claim.RelayId).findSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
-	}) {
+	remembersBatch := func(r *relay) bool {
+		return slices.Contains(r.findSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
+	}
+	if slices.ContainsFunc(batch.Claims, func(claim *apiv1.WithholdingClaim) bool { return remembersBatch(lookUp(s.relays, claim.RelayId)) }) ||
+		s.rules.ignoresReusedBatchIDs && slices.ContainsFunc(s.relays, remembersBatch) {
 		return nil
 	}
 	var deductions []*apiv1.PayDeduction

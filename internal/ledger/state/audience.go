@@ -1,0 +1,107 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// recordAudience replaces the report of one issuer of an open stream. Before rules 3 every report is the home issuer's.
+func (s *State) recordAudience(reported *stream, issuerIndex uint32, audience *apiv1.Audience) {
+	report := &apiv1.IssuerAudience{
+		IssuerIndex: issuerIndex, ReportedAtMs: s.getReportTimeMs(), SubscriberCounts: slices.Clone(audience.SubscriberCounts),
+		UnweightedCount: audience.UnweightedCount, WebsocketPercent: audience.WebsocketPercent, CoveredPercent: audience.CoveredPercent,
+	}
+	home, others := s.splitAudience(reported.Record)
+	if !s.rules.sumsIssuerAudiences || issuerIndex == home.IssuerIndex {
+		home, reported.Record.AudienceReportedAtMs = report, report.ReportedAtMs
+	} else {
+		others = append(slices.DeleteFunc(others, func(other *apiv1.IssuerAudience) bool { return other.IssuerIndex == issuerIndex }), report)
+	}
+	s.setAudience(reported, home, others)
+}
+
+// expireAudiences sums the reports of a stream again, because some may no longer be current.
+func (s *State) expireAudiences(reported *stream) {
+	if len(reported.Record.IssuerAudiences) > 0 {
+		home, others := s.splitAudience(reported.Record)
+		s.setAudience(reported, home, others)
+	}
+}
+
+func (s *State) splitAudience(record *apiv1.Stream) (home *apiv1.IssuerAudience, others []*apiv1.IssuerAudience) {
+	issuerCount := len(lookUp(s.sponsors, record.SponsorId).Services.GetIssuerAddresses())
+	return protocol.SplitAudience(record, record.Id%uint32(max(1, issuerCount)))
+}
+
+// setAudience sums the current reports. The subscribers of an issuer that has stopped move to the others, so an expired
+// report of the home issuer is only a lower bound, and any other is deleted.
+func (s *State) setAudience(reported *stream, home *apiv1.IssuerAudience, others []*apiv1.IssuerAudience) {
+	record := reported.Record
+	heartbeatsMs := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs
+	isCurrent := func(report *apiv1.IssuerAudience) bool {
+		return s.isReportCurrent(report.ReportedAtMs) || report.IssuerIndex < uint32(len(heartbeatsMs)) && s.isReportCurrent(heartbeatsMs[report.IssuerIndex])
+	}
+	others = slices.DeleteFunc(others, func(other *apiv1.IssuerAudience) bool {
+		return !isCurrent(other) || sumCounts(other.SubscriberCounts) == 0 && other.UnweightedCount == 0
+	})
+	total := home
+	if record.IssuerAudiences = nil; len(others) > 0 {
+		record.IssuerAudiences, total = append(others, home), others[0]
+		for _, other := range others[1:] {
+			total = mergeAudiences(total, other, addCounts)
+		}
+		if isCurrent(home) {
+			total = mergeAudiences(total, home, addCounts)
+		} else {
+			total = mergeAudiences(total, home, func(left, right uint32) uint32 { return max(left, right) })
+		}
+		total.WebsocketPercent = averageWebSocketPercent(record.IssuerAudiences)
+	}
+	record.UnweightedSubscriberCount, record.WebsocketPercent, record.CoveredPercent = total.UnweightedCount, total.WebsocketPercent, total.CoveredPercent
+	s.setTraffic(reported, record.MessagesPerEpoch, total.SubscriberCounts)
+}
+
+// mergeAudiences modifies neither argument. right has as many positions as left, or none.
+func mergeAudiences(left, right *apiv1.IssuerAudience, mergeCounts func(uint32, uint32) uint32) *apiv1.IssuerAudience {
+	merged := &apiv1.IssuerAudience{
+		SubscriberCounts: slices.Clone(left.SubscriberCounts), UnweightedCount: mergeCounts(left.UnweightedCount, right.UnweightedCount),
+		CoveredPercent: min(100, mergeCounts(left.CoveredPercent, right.CoveredPercent)),
+	}
+	for position, count := range right.SubscriberCounts {
+		merged.SubscriberCounts[position] = mergeCounts(merged.SubscriberCounts[position], count)
+	}
+	return merged
+}
+
+func averageWebSocketPercent(reports []*apiv1.IssuerAudience) uint32 {
+	var totalCount, weightedSum uint64
+	for _, report := range reports {
+		count := sumCounts(report.SubscriberCounts)
+		totalCount, weightedSum = totalCount+count, weightedSum+count*uint64(report.WebsocketPercent)
+	}
+	return uint32(weightedSum / max(1, totalCount))
+}
+
+func addCounts(left, right uint32) uint32 { return left + min(right, math.MaxUint32-left) }
+
+func sumCounts(counts []uint32) (totalCount uint64) {
+	for _, count := range counts {
+		totalCount += uint64(count)
+	}
+	return totalCount
+}
+
+// spreadCounts divides the sum of counts equally among positionCount positions. It returns nil for no counts.
+func spreadCounts(counts []uint32, positionCount uint32) []uint32 {
+	if len(counts) == 0 {
+		return nil
+	}
+	spread, totalCount := make([]uint32, positionCount), sumCounts(counts)
+	for position := range spread {
+		spread[position] = uint32(min((totalCount+uint64(position))/uint64(positionCount), math.MaxUint32))
+	}
+	return spread
+}

@@ -1,0 +1,24 @@
+package protocol
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// SplitAudience returns the last report of the stream's home issuer, which has homeIndex, and those of the other issuers.
+// The results share memory with stream.
+func SplitAudience(stream *apiv1.Stream, homeIndex uint32) (home *apiv1.IssuerAudience, others []*apiv1.IssuerAudience) {
+	reports := stream.GetIssuerAudiences()
+	if len(reports) == 0 {
+		return &apiv1.IssuerAudience{
+			IssuerIndex: homeIndex, ReportedAtMs: stream.GetAudienceReportedAtMs(), SubscriberCounts: stream.GetSubscriberCounts(),
+			UnweightedCount: stream.GetUnweightedSubscriberCount(), WebsocketPercent: stream.GetWebsocketPercent(), CoveredPercent: stream.GetCoveredPercent(),
+		}, nil
+	}
+	index := slices.IndexFunc(reports, func(report *apiv1.IssuerAudience) bool { return report.GetIssuerIndex() == homeIndex })
+	if index < 0 { // The sponsor has changed its issuers.
+		return &apiv1.IssuerAudience{IssuerIndex: homeIndex}, slices.Clone(reports)
+	}
+	return reports[index], slices.Concat(reports[:index], reports[index+1:])
+}

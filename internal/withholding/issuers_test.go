@@ -1,0 +1,41 @@
+package withholding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newSharedLoad has ownCount billed subscriptions at this issuer, and otherCount at others.
+func newSharedLoad(ownCount, otherCount float64) []StreamLoad {
+	load := newLoad(1, 600, ownCount)
+	load.Positions[0].OtherCount = otherCount
+	return []StreamLoad{load}
+}
+
+func TestIssuersOfOneStreamClaimAnOutageOnce(t *testing.T) {
+	const outageLength = time.Minute
+	// 40 of 100 subscriptions move to the second issuer: before the epoch, in it, and before they send their receipts.
+	for _, moveTime := range []time.Duration{epochStart / 2, epochStart + epochLength/2, epochStart + epochLength*11/10} {
+		countMoved := func(elapsed time.Duration) float64 {
+			if elapsed < moveTime {
+				return 0
+			}
+			return 40
+		}
+		first := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+			return newSharedLoad(100-countMoved(elapsed), countMoved(elapsed))
+		})
+		second := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+			return newSharedLoad(countMoved(elapsed), 100-countMoved(elapsed))
+		})
+		first.addReceipts(60, 1, epochLength, newOutage(60, 600, outageLength))
+		second.addReceipts(40, 1, epochLength, newOutage(60, 600, outageLength))
+		for index := range second.epochs[2].receipts {
+			second.epochs[2].receipts[index].MovedAt = launchTime.Add(moveTime)
+		}
+		require.InDelta(t, 0.6*float64(outageLength.Milliseconds()), first.closeEpoch().OutageMs, 2, "move after %s", moveTime)
+		require.InDelta(t, 0.4*float64(outageLength.Milliseconds()), second.closeEpoch().OutageMs, 2, "move after %s", moveTime)
+	}
+}
