@@ -157,7 +157,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A client of over 20,000 messages a second stalls after a relay freezes](bugs/fast-client-stalls-after-freeze.md)
 - [A flash crowd during partitions and relay outages misses messages](bugs/flash-crowd-misses-messages.md)
 - [Honest relays are suspended and unpaid under a flooding cartel](bugs/flood-suspends-honest-relays.md)
-- [A wiped node of the second release stopped after it loaded an upgraded peer's snapshot](bugs/old-node-diverges-after-snapshot.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
 - [A page that was short of CPU delivered something else before a rewind](bugs/starved-page-reports-no-rewind-first.md)
@@ -313,6 +312,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A new subscriber gets messages from before its start as if they were new](bugs/new-subscriber-replays-old-messages.md)
 - [`GetNodeStatus` of a closed client does not return `ErrClosed`](bugs/node-status-after-close.md)
 - [A column of notes absorbs the thousands of an unquoted amount](bugs/notes-column-absorbs-digit-group.md)
+- [A wiped node of the second release stopped after it loaded an upgraded peer's snapshot](bugs/old-node-diverges-after-snapshot.md)
 - [A rollback after `activate-rules` undid it silently, and then stopped the ledger](bugs/old-release-reruns-activated-log.md)
 - [A subscriber's old loss report suppresses its new ones](bugs/old-reports-mute-subscribers.md)
 - [One billed subscriber switches off the audit of a free stream](bugs/one-billed-subscriber-stops-audit.md)

@@ -3,6 +3,7 @@
 package upgrade_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -87,6 +88,10 @@ func (l *ledger) mustRun(format string, values ...any) string {
 
 // createLedger starts no node.
 func createLedger(t *testing.T, binary string) *ledger {
+	return createLedgerWithEpoch(t, binary, 3*time.Second)
+}
+
+func createLedgerWithEpoch(t *testing.T, binary string, epochLength time.Duration) *ledger {
 	l := newLedger(t, fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
 	l.binary = binary
 	for id := 1; id <= nodeCount; id++ {
@@ -95,8 +100,8 @@ func createLedger(t *testing.T, binary string) *ledger {
 		require.NoError(t, os.WriteFile(l.getPath("%d.json", id), []byte(member), 0o600))
 	}
 	l.account = l.mustRun("key generate account.key")
-	l.mustRun("genesis create --name upgrade --epoch 3s --admin %[1]s --account %[1]s=1000000 --account %[2]s=1 --member 1.json,2.json,3.json",
-		l.mustRun("key generate admin.key"), l.account)
+	l.mustRun("genesis create --name upgrade --epoch %[3]s --admin %[1]s --account %[1]s=1000000 --account %[2]s=1 --member 1.json,2.json,3.json",
+		l.mustRun("key generate admin.key"), l.account, epochLength)
 	return l
 }
 
@@ -278,6 +283,55 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	l.mustRun("export --out upgraded.export")
 	require.Regexp(t, `authenticated +true\nrules_version +3`, l.mustRun("verify upgraded.export --extends mixed.export"))
 	require.Error(t, l.newCommand(second, "verify upgraded.export").Run())
+}
+
+// startRepeats repeats a transfer of payer.key with ever later expiries, each of which costs a fee.
+func (l *ledger) startRepeats() (stop func()) {
+	genesis, err := client.LoadGenesis(filepath.Join(l.directory, "genesis.json"))
+	require.NoError(l.t, err)
+	payer, err := client.LoadKey(filepath.Join(l.directory, "payer.key"))
+	require.NoError(l.t, err)
+	submitter, err := client.New(client.Config{Genesis: genesis, Members: genesis.Members[:1]})
+	require.NoError(l.t, err)
+	ctx, cancel := context.WithCancel(l.t.Context())
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		const copyCount = 1000
+		for index := 0; ctx.Err() == nil; index++ {
+			_, _ = submitter.Submit(ctx, payer, &apiv1.TransactionBody{
+				RequestId:   client.DeriveRequestID(fmt.Sprint(index / copyCount)),
+				ExpiresAtMs: time.Now().Add(time.Minute + time.Duration(index%copyCount)*time.Second).UnixMilli(),
+				Action:      &apiv1.TransactionBody_Transfer{Transfer: &apiv1.Transfer{RecipientKey: payer.Public().Bytes(), Amount: 1}},
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	return func() {
+		cancel()
+		sender.Wait()
+		submitter.Close()
+	}
+}
+
+// Rounds last 2 s and a request is repeated every 20 ms, so nearly every state of the leader has deferred fees.
+func TestWipedNodeOfTheSecondReleaseRejoinsDuringRepeatedRequests(t *testing.T) {
+	t.Parallel()
+	second, current := buildRelease(t, secondReleaseCommit), buildBinary(t, "../..")
+	l := createLedgerWithEpoch(t, second, 10*time.Minute)
+	l.mustRun("ledger init --data-directory data1")
+	l.restartNodes(current, 1, 2, 3)
+	l.mustRun("account transfer --from admin.key --to %s --amount 900000", l.mustRun("key generate payer.key"))
+	l.requireAgreement()
+	l.mustRun("export --out before.export")
+	l.wipeNode(3)
+
+	defer l.startRepeats()()
+	l.restartNodes(second, 3)
+	l.waitForSnapshot(3, nil)
+	l.requireAgreement()
+	l.mustRun("export --out old.export --members 3.json")
+	l.mustRun("verify old.export --extends before.export")
+	l.requireAgreement()
 }
 
 func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {

@@ -17,6 +17,8 @@ type Applier struct {
 	machine StateMachine
 	store   *storage.Store
 	applied consensus.SnapshotMetadata
+	// isSnapshotDue is true from a task with TakeSnapshot until StartLocalSnapshot returns true.
+	isSnapshotDue bool
 }
 
 // LoadState brings machine to the newest intact snapshot in store, and returns the state to start the core from.
@@ -58,8 +60,19 @@ func (a *Applier) RunTask(task consensus.Task) error {
 			proposal.Finish(results[j], nil)
 		}
 	}
-	a.applied = task.After
+	a.applied, a.isSnapshotDue = task.After, a.isSnapshotDue || task.TakeSnapshot
 	return a.machine.Verify()
+}
+
+// StartLocalSnapshot follows each task, and reports whether the caller must now take the local snapshot that a task asked
+// for. That snapshot waits for a state which every release that may open the directory can restore.
+func (a *Applier) StartLocalSnapshot() bool {
+	if !a.isSnapshotDue {
+		return false
+	}
+	requirements := a.machine.GetRequirements()
+	a.isSnapshotDue = requirements.SnapshotVersion > requirements.MachineVersion
+	return !a.isSnapshotDue
 }
 
 func (a *Applier) applyBatch(batch consensus.CommittedBatch) ([]any, error) {

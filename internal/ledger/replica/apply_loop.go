@@ -51,7 +51,7 @@ func (r *Replica) runTask(task consensus.Task) error {
 	}
 	requirements := r.config.StateMachine.GetRequirements()
 	r.completions.put(func() { r.core.ReportApplied(requirements) })
-	if task.TakeSnapshot {
+	if r.applier.StartLocalSnapshot() {
 		return r.saveLocalSnapshot()
 	}
 	return nil

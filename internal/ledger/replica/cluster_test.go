@@ -75,10 +75,14 @@ func (m *listMachine) Reset() error { return nil }
 
 func (m *listMachine) Verify() error { return nil }
 
-// GetRequirements interprets the commands "add N" and "remove N".
+// GetRequirements interprets the commands "add N" and "remove N". A state that ends with "defer" needs machine version 2.
 func (m *listMachine) GetRequirements() replica.Requirements {
 	members := slices.Clone(m.cluster.genesis)
+	var snapshotVersion uint32
 	for _, command := range m.getCommands() {
+		if snapshotVersion = 0; command == "defer" {
+			snapshotVersion = 2
+		}
 		var id protocol.ReplicaID
 		if _, err := fmt.Sscanf(command, "add %d", &id); err == nil {
 			members = append(members, newMember(id))
@@ -86,7 +90,7 @@ func (m *listMachine) GetRequirements() replica.Requirements {
 			members = slices.DeleteFunc(members, func(member replica.Member) bool { return member.ID == id })
 		}
 	}
-	return replica.Requirements{Members: members}
+	return replica.Requirements{Members: members, SnapshotVersion: snapshotVersion}
 }
 
 func newKey(id protocol.ReplicaID) identity.PrivateKey {

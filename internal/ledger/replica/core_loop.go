@@ -84,11 +84,11 @@ func (r *Replica) dispatchOutput() {
 		}
 		r.transport.Send(envelope)
 	}
-	for _, task := range output.Tasks {
-		r.applyJobs.put(applyJob{task: task})
-	}
 	for _, offer := range output.SnapshotOffers {
 		r.applyJobs.put(applyJob{run: func() { r.sendSnapshot(offer) }})
+	}
+	for _, task := range output.Tasks {
+		r.applyJobs.put(applyJob{task: task})
 	}
 }
 

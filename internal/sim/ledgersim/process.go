@@ -224,7 +224,7 @@ func (p *process) startApplying() {
 			p.world.record("snapshot installed", "node", p.node.id, "index", task.After.Position.Index)
 			p.world.model.checkWholeState(p)
 		}
-		if task.TakeSnapshot {
+		if p.applier.StartLocalSnapshot() {
 			p.saveLocalSnapshot()
 		}
 	})

@@ -10,6 +10,9 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
+// deferredFeesMachineVersion is the newest rules version of the first release that restores a snapshot's deferred fees.
+const deferredFeesMachineVersion = 3
+
 // recoverDeferredFees completes restored, whose records the store holds, if the second release wrote its snapshot. Without
 // those fees the node would compute another record than the nodes that never stopped.
 func (m *Machine) recoverDeferredFees(restored *machine.Machine) error {

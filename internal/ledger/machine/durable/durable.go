@@ -128,7 +128,11 @@ func (m *Machine) GetRequirements() replica.Requirements {
 	if beaconState := m.machine.GetBeaconState(); beaconState != m.membersSource {
 		m.members, m.membersSource = ConvertMembers(beacon.ListParticipants(beaconState)), beaconState
 	}
-	return replica.Requirements{Members: m.members, MachineVersion: m.machine.GetState().GetRequiredRulesVersion()}
+	requirements := replica.Requirements{Members: m.members, MachineVersion: m.machine.GetState().GetRequiredRulesVersion()}
+	if len(m.machine.GetState().GetDeferredFees()) > 0 {
+		requirements.SnapshotVersion = deferredFeesMachineVersion
+	}
+	return requirements
 }
 
 // ConvertMembers converts validated ledger members to replica members.

@@ -65,8 +65,9 @@ type Core struct {
 // peerState is what the core remembers about another replica.
 type peerState struct {
 	// incarnation is the sender of the peer's most recently received message; 0 before the first.
-	incarnation   uint64
-	lastHeardTick uint64
+	incarnation    uint64
+	machineVersion uint32
+	lastHeardTick  uint64
 	// claim is the highest one known. refusal is the peer's last envelope, if that was a Refusal.
 	claim   claim
 	refusal *replicapb.Refusal

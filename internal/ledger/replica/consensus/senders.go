@@ -33,7 +33,7 @@ func (c *Core) acceptSender(envelope *replicapb.Envelope) (bool, error) {
 		}
 		return false, nil
 	}
-	peer.lastHeardTick, peer.refusal = c.tickCount, nil
+	peer.lastHeardTick, peer.refusal, peer.machineVersion = c.tickCount, nil, max(envelope.MachineVersion, 1)
 	if peer.incarnation != envelope.FromIncarnation {
 		c.observeIncarnation(envelope.From, envelope.FromIncarnation)
 	}

@@ -21,6 +21,8 @@ type snapshotState struct {
 	// isRequired is true from a rise of Requirements.MachineVersion until a snapshot starts. Only a snapshot carries that
 	// version, and without one an older release would replay the log by its own rules instead of refusing the directory.
 	isRequired bool
+	// postponedTransfers holds the MsgSnap of each peer that waits for a state which it can restore.
+	postponedTransfers []*raftpb.Message
 	// offered is the peer's snapshot that the Raft node is considering.
 	offered *StagedSnapshot
 	// isInstalling is true from the acceptance of a peer's snapshot until the state machine has loaded it.
@@ -79,10 +81,27 @@ func (c *Core) getSlowestFollowerIndex() uint64 {
 func (c *Core) offerSnapshot(message *raftpb.Message) {
 	if peer := c.ensurePeer(message.GetTo()); !peer.isReceivingSnapshot {
 		peer.isReceivingSnapshot = true
+		c.snapshots.postponedTransfers = append(c.snapshots.postponedTransfers, message)
+		c.startTransfers()
+	}
+}
+
+func (c *Core) startTransfers() {
+	c.snapshots.postponedTransfers = slices.DeleteFunc(c.snapshots.postponedTransfers, func(message *raftpb.Message) bool {
+		if !c.canRestoreState(c.ensurePeer(message.GetTo())) {
+			return false
+		}
 		offer := c.newEnvelope(message.GetTo())
 		offer.Body = &replicapb.Envelope_SnapshotTerm{SnapshotTerm: message.GetTerm()}
 		c.output.SnapshotOffers = append(c.output.SnapshotOffers, offer)
-	}
+		return true
+	})
+}
+
+// canRestoreState is false for an older release while a task is pending, because the requirements after it are unknown.
+func (c *Core) canRestoreState(peer *peerState) bool {
+	return peer.machineVersion >= c.config.MachineVersion ||
+		len(c.tasks.pending) == 0 && peer.machineVersion >= c.membership.requirements.SnapshotVersion
 }
 
 // ReportTransfer ends the transfer that a snapshot offer started.
@@ -95,6 +114,7 @@ func (c *Core) ReportTransfer(to protocol.ReplicaID, isDelivered bool) {
 }
 
 func (c *Core) tickTransfers() {
+	c.startTransfers() // A peer may have been upgraded.
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		if c.peers[id].transferRetryTick == c.tickCount {
 			c.endTransfer(id, raft.SnapshotFailure)

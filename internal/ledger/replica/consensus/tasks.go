@@ -32,6 +32,7 @@ func (c *Core) ReportApplied(requirements Requirements) {
 	if task.isRestore {
 		c.snapshots.isInstalling = false
 	}
+	c.startTransfers()
 	for _, response := range task.responses {
 		c.stepLocal(response)
 	}

@@ -39,6 +39,9 @@ type Requirements struct {
 	Members []Member
 	// MachineVersion is needed to apply the log. Replicas that lack it are ignored.
 	MachineVersion uint32
+	// SnapshotVersion is the machine version that is needed to restore a snapshot of this state. It may exceed MachineVersion
+	// only until a later entry, for which the transfers to replicas that lack it wait, as do local snapshots.
+	SnapshotVersion uint32
 }
 
 // Status is a replica's view of its own role.
@@ -127,7 +130,7 @@ type Task struct {
 	Batches []CommittedBatch
 	// After describes the state once the task is done.
 	After SnapshotMetadata
-	// TakeSnapshot asks for a local snapshot after the task, to be passed to Core.ReportLocalSnapshot.
+	// TakeSnapshot asks for a local snapshot after this task or a later one, to be passed to Core.ReportLocalSnapshot.
 	TakeSnapshot bool
 }
 
@@ -149,7 +152,8 @@ type Output struct {
 	Writes []Write
 	// Tasks are each confirmed with Core.ReportApplied.
 	Tasks []Task
-	// SnapshotOffers are each sent with a full snapshot, and confirmed with Core.ReportTransfer.
+	// SnapshotOffers are each sent with a full snapshot, and confirmed with Core.ReportTransfer. The driver captures
+	// it before it runs the Tasks of the same Output.
 	SnapshotOffers []*replicapb.Envelope
 	// Peers, if not nil, replaces the set of replicas to exchange messages with.
 	Peers []Member

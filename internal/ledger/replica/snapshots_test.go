@@ -1,0 +1,84 @@
+package replica_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// version1Machine fails the test when it is given a snapshot that needs a later version.
+type version1Machine struct{ *listMachine }
+
+func (m version1Machine) Restore(reader io.Reader) error {
+	err := m.listMachine.Restore(reader)
+	assert.Zero(m.cluster.t, m.GetRequirements().SnapshotVersion, "version that the restored snapshot needs")
+	return err
+}
+
+func startVersion2Cluster(t *testing.T) *cluster {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.configure = func(config *replica.Config) { config.MachineVersion = 2 }
+	c.startAll()
+	c.requireApplied(nil)
+	return c
+}
+
+func (c *cluster) startVersion1(id protocol.ReplicaID) {
+	configure := c.configure
+	c.configure = func(config *replica.Config) { config.StateMachine = version1Machine{c.machines[id]} }
+	c.start(id)
+	c.configure = configure
+}
+
+// proposeDeferrals fills several snapshot intervals with states that need version 2.
+func (c *cluster) proposeDeferrals() {
+	for range 100 {
+		c.waitUntil("the command is acknowledged", func() bool {
+			_, err := c.replicas[1].Propose(c.t.Context(), []byte("defer"))
+			return err == nil
+		})
+	}
+}
+
+func TestTransferWaitsForAStateThatThePeerCanRestore(t *testing.T) {
+	for name, endWait := range map[string]func(*cluster){
+		"a later entry": func(c *cluster) { c.propose(1, "later", 1) },
+		"an upgrade":    func(c *cluster) { c.cutPower(3); c.start(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startVersion2Cluster(t)
+			c.cutPower(3)
+			c.disks[3] = nil
+			c.proposeDeferrals()
+			c.startVersion1(3)
+			c.waitUntil("replica 3 follows a leader", func() bool { return c.replicas[3].GetStatus().Leader != 0 })
+			c.proposeDeferrals()
+			require.Empty(t, c.machines[3].getCommands())
+			endWait(c)
+			c.requireApplied([]string{"defer"})
+		})
+	}
+}
+
+func TestLocalSnapshotWaitsForAStateThatAnOlderReleaseCanRestore(t *testing.T) {
+	c := startVersion2Cluster(t)
+	listFiles := func() []string {
+		names, err := c.disks[2].List(directory)
+		assert.NoError(t, err)
+		return slices.Sorted(slices.Values(names))
+	}
+	c.proposeDeferrals()
+	c.requireApplied(nil)
+	previousNames := listFiles()
+	c.cutPower(3)
+	c.startVersion1(3)
+	c.requireApplied(c.propose(1, "later", 1))
+	c.waitUntil("the postponed snapshot is stored", func() bool { return !slices.Equal(previousNames, listFiles()) })
+}
