@@ -126,12 +126,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A key change loses the backlog that a backup sends over a slow link](bugs/key-change-drops-backup-backlog.md)
 - [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
+- [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
-- [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -327,6 +327,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Service during a ledger outage was unpaid if the position ended before the report](bugs/outage-service-unpaid-after-position-ends.md)
 - [An outage that is shorter than the grace is often unpaid](bugs/outage-within-grace-is-unpaid.md)
 - [After a move, a relay's outdated proof confirms a message that only one relay has](bugs/outdated-proof-confirms-message-on-minority.md)
+- [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
 - [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)

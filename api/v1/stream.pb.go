@@ -702,7 +702,10 @@ func (x *Gap) GetUntilSequence() uint64 {
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True while the relay cannot claim to be current: it hears neither the highest run nor a peer that does.
-	Stalled       bool `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// A head proof from a ProofExchange, whose head the relay's log may not include. A Status with it does not state
+	// stalled. A feed that begins with START_AFTER also gets the earlier ones. A subscriber ignores an invalid one.
+	BranchProof   []byte `protobuf:"bytes,2,opt,name=branch_proof,json=branchProof,proto3" json:"branch_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +745,13 @@ func (x *Status) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *Status) GetBranchProof() []byte {
+	if x != nil {
+		return x.BranchProof
+	}
+	return nil
 }
 
 // Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
@@ -1310,6 +1320,63 @@ func (x *Probe) GetNonce() []byte {
 	return nil
 }
 
+// ProofExchange reveals the runs that disjoint majorities of two routes have confirmed. A relay sends it to every relay
+// of the current route after it has left the stream, missed a route, or seen the route outgrow an earlier majority.
+// The peer follows the highest run that is no minority run. It answers with a ProofExchange that has the last frames of
+// its other runs, and Close(COMPLETE).
+type ProofExchange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// At most 18. Those that the current publisher key has not signed are ignored.
+	HeadProofs    [][]byte `protobuf:"bytes,2,rep,name=head_proofs,json=headProofs,proto3" json:"head_proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofExchange) Reset() {
+	*x = ProofExchange{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofExchange) ProtoMessage() {}
+
+func (x *ProofExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofExchange.ProtoReflect.Descriptor instead.
+func (*ProofExchange) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProofExchange) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *ProofExchange) GetHeadProofs() [][]byte {
+	if x != nil {
+		return x.HeadProofs
+	}
+	return nil
+}
+
 var File_streamjury_v1_stream_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_stream_proto_rawDesc = "" +
@@ -1352,9 +1419,10 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\"S\n" +
 	"\x03Gap\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12%\n" +
-	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"\"\n" +
+	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"E\n" +
 	"\x06Status\x12\x18\n" +
-	"\astalled\x18\x01 \x01(\bR\astalled\"\x1c\n" +
+	"\astalled\x18\x01 \x01(\bR\astalled\x12!\n" +
+	"\fbranch_proof\x18\x02 \x01(\fR\vbranchProof\"\x1c\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"J\n" +
 	"\x04Pong\x12\x14\n" +
@@ -1396,7 +1464,11 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x05Probe\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce*P\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"M\n" +
+	"\rProofExchange\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1f\n" +
+	"\vhead_proofs\x18\x02 \x03(\fR\n" +
+	"headProofs*P\n" +
 	"\x05Start\x12\r\n" +
 	"\tSTART_NEW\x10\x00\x12\x0f\n" +
 	"\vSTART_AFTER\x10\x01\x12\x10\n" +
@@ -1431,35 +1503,36 @@ func file_streamjury_v1_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_streamjury_v1_stream_proto_goTypes = []any{
-	(Start)(0),           // 0: streamjury.v1.Start
-	(CloseCode)(0),       // 1: streamjury.v1.CloseCode
-	(*Challenge)(nil),    // 2: streamjury.v1.Challenge
-	(*Subscribe)(nil),    // 3: streamjury.v1.Subscribe
-	(*SetMode)(nil),      // 4: streamjury.v1.SetMode
-	(*SubscribeAck)(nil), // 5: streamjury.v1.SubscribeAck
-	(*Renew)(nil),        // 6: streamjury.v1.Renew
-	(*Repair)(nil),       // 7: streamjury.v1.Repair
-	(*RepairData)(nil),   // 8: streamjury.v1.RepairData
-	(*RepairEnd)(nil),    // 9: streamjury.v1.RepairEnd
-	(*Gap)(nil),          // 10: streamjury.v1.Gap
-	(*Status)(nil),       // 11: streamjury.v1.Status
-	(*Ping)(nil),         // 12: streamjury.v1.Ping
-	(*Pong)(nil),         // 13: streamjury.v1.Pong
-	(*Close)(nil),        // 14: streamjury.v1.Close
-	(*Attach)(nil),       // 15: streamjury.v1.Attach
-	(*Ack)(nil),          // 16: streamjury.v1.Ack
-	(*StreamAck)(nil),    // 17: streamjury.v1.StreamAck
-	(*Fetch)(nil),        // 18: streamjury.v1.Fetch
-	(*Probe)(nil),        // 19: streamjury.v1.Probe
-	(*Ticket)(nil),       // 20: streamjury.v1.Ticket
+	(Start)(0),            // 0: streamjury.v1.Start
+	(CloseCode)(0),        // 1: streamjury.v1.CloseCode
+	(*Challenge)(nil),     // 2: streamjury.v1.Challenge
+	(*Subscribe)(nil),     // 3: streamjury.v1.Subscribe
+	(*SetMode)(nil),       // 4: streamjury.v1.SetMode
+	(*SubscribeAck)(nil),  // 5: streamjury.v1.SubscribeAck
+	(*Renew)(nil),         // 6: streamjury.v1.Renew
+	(*Repair)(nil),        // 7: streamjury.v1.Repair
+	(*RepairData)(nil),    // 8: streamjury.v1.RepairData
+	(*RepairEnd)(nil),     // 9: streamjury.v1.RepairEnd
+	(*Gap)(nil),           // 10: streamjury.v1.Gap
+	(*Status)(nil),        // 11: streamjury.v1.Status
+	(*Ping)(nil),          // 12: streamjury.v1.Ping
+	(*Pong)(nil),          // 13: streamjury.v1.Pong
+	(*Close)(nil),         // 14: streamjury.v1.Close
+	(*Attach)(nil),        // 15: streamjury.v1.Attach
+	(*Ack)(nil),           // 16: streamjury.v1.Ack
+	(*StreamAck)(nil),     // 17: streamjury.v1.StreamAck
+	(*Fetch)(nil),         // 18: streamjury.v1.Fetch
+	(*Probe)(nil),         // 19: streamjury.v1.Probe
+	(*ProofExchange)(nil), // 20: streamjury.v1.ProofExchange
+	(*Ticket)(nil),        // 21: streamjury.v1.Ticket
 }
 var file_streamjury_v1_stream_proto_depIdxs = []int32{
-	20, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
+	21, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
 	4,  // 1: streamjury.v1.Subscribe.mode:type_name -> streamjury.v1.SetMode
 	0,  // 2: streamjury.v1.SetMode.start:type_name -> streamjury.v1.Start
-	20, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
+	21, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
 	1,  // 4: streamjury.v1.Close.code:type_name -> streamjury.v1.CloseCode
 	17, // 5: streamjury.v1.Ack.streams:type_name -> streamjury.v1.StreamAck
 	1,  // 6: streamjury.v1.StreamAck.refusal:type_name -> streamjury.v1.CloseCode
@@ -1483,7 +1556,7 @@ func file_streamjury_v1_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_stream_proto_rawDesc), len(file_streamjury_v1_stream_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

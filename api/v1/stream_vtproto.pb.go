@@ -217,6 +217,11 @@ func (m *Status) CloneVT() *Status {
 	}
 	r := new(Status)
 	r.Stalled = m.Stalled
+	if rhs := m.BranchProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BranchProof = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -411,6 +416,32 @@ func (m *Probe) CloneVT() *Probe {
 }
 
 func (m *Probe) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ProofExchange) CloneVT() *ProofExchange {
+	if m == nil {
+		return (*ProofExchange)(nil)
+	}
+	r := new(ProofExchange)
+	r.StreamId = m.StreamId
+	if rhs := m.HeadProofs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.HeadProofs = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ProofExchange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -634,6 +665,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.Stalled != that.Stalled {
+		return false
+	}
+	if string(this.BranchProof) != string(that.BranchProof) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -882,6 +916,34 @@ func (this *Probe) EqualVT(that *Probe) bool {
 
 func (this *Probe) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Probe)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ProofExchange) EqualVT(that *ProofExchange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StreamId != that.StreamId {
+		return false
+	}
+	if len(this.HeadProofs) != len(that.HeadProofs) {
+		return false
+	}
+	for i, vx := range this.HeadProofs {
+		vy := that.HeadProofs[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ProofExchange) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ProofExchange)
 	if !ok {
 		return false
 	}
@@ -1365,6 +1427,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BranchProof) > 0 {
+		i -= len(m.BranchProof)
+		copy(dAtA[i:], m.BranchProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchProof)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.Stalled {
 		i--
@@ -1864,6 +1933,53 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ProofExchange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ProofExchange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ProofExchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeadProofs) > 0 {
+		for iNdEx := len(m.HeadProofs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeadProofs[iNdEx])
+			copy(dAtA[i:], m.HeadProofs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadProofs[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.StreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Challenge) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2040,6 +2156,10 @@ func (m *Status) SizeVT() (n int) {
 	_ = l
 	if m.Stalled {
 		n += 2
+	}
+	l = len(m.BranchProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2222,6 +2342,25 @@ func (m *Probe) SizeVT() (n int) {
 	l = len(m.Nonce)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ProofExchange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StreamId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
+	}
+	if len(m.HeadProofs) > 0 {
+		for _, b := range m.HeadProofs {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3315,6 +3454,40 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BranchProof = append(m.BranchProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.BranchProof == nil {
+				m.BranchProof = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4458,6 +4631,108 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			if m.Nonce == nil {
 				m.Nonce = []byte{}
 			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ProofExchange) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ProofExchange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ProofExchange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
+			}
+			m.StreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadProofs = append(m.HeadProofs, make([]byte, postIndex-iNdEx))
+			copy(m.HeadProofs[len(m.HeadProofs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

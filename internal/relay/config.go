@@ -7,6 +7,7 @@ package relay
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,6 +36,10 @@ type Config struct {
 	RunFile string
 	// writeRunFile replaces durable.WriteFile in tests.
 	writeRunFile func(path string, content []byte) error
+
+	// GetRoute returns the ledger's route of a stream that the relay has left, or nil if the stream is not open. Without
+	// it, the relay starts no ProofExchange.
+	GetRoute func(context.Context, protocol.StreamID) (*apiv1.StreamRoute, error)
 
 	// OnLossReport receives each verified loss report, from one goroutine. Reports that arrive while it is
 	// blocked are queued up to a limit and then discarded.

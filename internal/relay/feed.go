@@ -32,7 +32,9 @@ type feed struct {
 	minPublishTime protocol.Timestamp
 	// frameCount is the log's count of frames when the client last learned of the latest one.
 	frameCount uint64
-	isLive     bool
+	// branchVersion is the branchSet.announcedVersion that the client has been sent, or does not need.
+	branchVersion uint64
+	isLive        bool
 	// isStalled is the status that the client was last told.
 	isStalled bool
 	isPeer    bool
@@ -66,7 +68,7 @@ type streamView struct {
 	chunk                             streamlog.Chunk
 	head, floor                       protocol.Sequence
 	emptyFrame                        wire.Frame
-	frameCount                        uint64
+	frameCount, branchVersion         uint64
 	hasPublisher, isStalled, isClosed bool
 }
 
@@ -75,6 +77,7 @@ func (st *stream) readView(after, until protocol.Sequence) (view streamView) {
 	defer st.mutex.Unlock()
 	view.chunk, view.head, view.floor = st.log.ReadChunk(after, until), st.log.GetHead(), st.log.GetFloor()
 	view.emptyFrame, view.frameCount = st.log.GetEmptyFrame()
+	view.branchVersion = st.branches.announcedVersion
 	view.hasPublisher, view.isStalled, view.isClosed = st.hasPublisher, st.isStalled, st.isClosed
 	return view
 }
@@ -102,6 +105,9 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	proof := st.log.ProveHead()
 	if f.minPublishTime = 0; mode.GetStart() == apiv1.Start_START_NEW && len(proof) == 0 {
 		f.minPublishTime = protocol.NewTimestamp(st.server.config.Now()).Add(-st.route.Load().getDeadline())
+	}
+	if f.branchVersion = 0; mode.GetStart() != apiv1.Start_START_AFTER {
+		f.branchVersion = st.branches.announcedVersion // Those branches precede the subscription.
 	}
 	f.backlogEnd, f.isStalled = st.log.GetHead(), st.isStalled
 	_, f.frameCount = st.log.GetEmptyFrame()
@@ -165,6 +171,8 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 	case f.isLive && f.isStalled != f.isStalledIn(&view) && !view.isClosed && f.shard.server.ctx.Err() == nil:
 		f.isStalled = !f.isStalled
 		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})
+	case f.branchVersion != view.branchVersion && f.isLive && !f.isPeer && len(f.queue) == 0:
+		f.queueBranchProofs(&view)
 	case f.isPaused() && f.cursor < view.head && (len(f.queue) == 0 || f.cursor < f.queue[0].head):
 		return 0, false
 	case view.chunk.Last != 0:

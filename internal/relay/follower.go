@@ -9,6 +9,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay/streamlog"
 	"github.com/streamjury/streamjury/internal/relayclient"
@@ -71,8 +72,11 @@ func (st *stream) isCutOffLocked() bool {
 }
 
 func (st *stream) listPeers() []*apiv1.RelayEndpoint {
-	r := st.route.Load()
-	own := r.findRelay(st.server.nodeKey)
+	return st.route.Load().listPeers(st.server.nodeKey)
+}
+
+func (r *route) listPeers(nodeKey identity.PublicKey) []*apiv1.RelayEndpoint {
+	own := r.findRelay(nodeKey)
 	return slices.DeleteFunc(slices.Clone(r.GetRelays()), func(relay *apiv1.RelayEndpoint) bool { return relay.GetRelayId() == 0 || relay == own })
 }
 

@@ -142,6 +142,9 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 			s.streams[id] = s.restoreStreamLocked(r, now)
 		}
 	}
+	if !s.hasRoutes {
+		s.startStoredExchangesLocked()
+	}
 	s.hasRoutes = true
 	s.runFile.requestWrite()
 }
@@ -173,6 +176,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
 	}
 	st.route.Store(updated)
+	st.reviewRouteChangeLocked(current.GetRouteVersion())
 	st.unassignedAt, st.isClosed = time.Time{}, false
 	if updated.publisherKey != current.publisherKey {
 		st.replacePublisherKeyLocked()

@@ -33,6 +33,9 @@ type runRecord struct {
 	MaxRelayCount int    `json:"max_relay_count,omitempty"`
 	IsWitness     bool   `json:"witness,omitempty"`
 	RouteVersion  uint64 `json:"route_version"`
+	// Branches has the proofs of the stream's branchSet, and NeedsExchange is true until every relay of the route has them.
+	Branches      [][]byte `json:"branches,omitempty"`
+	NeedsExchange bool     `json:"needs_exchange,omitempty"`
 }
 
 // runState changes whenever a stream's runRecord must be written again.
@@ -41,6 +44,8 @@ type runState struct {
 	hasEnded, isWitness bool
 	routeVersion        uint64
 	maxRelayCount       int
+	branchVersion       uint64
+	needsExchange       bool
 }
 
 // runFile is the state of Config.RunFile.
@@ -112,12 +117,19 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 		st.replacePublisherKeyLocked()
 	}
 	st.isWitness, st.maxRelayCount = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, record.MaxRelayCount
+	for _, proof := range append(record.Branches, record.Proof) {
+		st.addBranchLocked(proof)
+	}
 	st.stored = st.getRunStateLocked()
+	if record.NeedsExchange || assigned.GetRouteVersion() != record.RouteVersion {
+		st.requestExchangeLocked()
+	}
 	return st
 }
 
 func (st *stream) getRunStateLocked() runState {
 	state := runState{run: st.log.GetRun(), hasEnded: st.log.HasRunEnded(), routeVersion: st.route.Load().GetRouteVersion()}
+	state.branchVersion, state.needsExchange = st.branches.version, st.exchange.isRunning
 	if !st.isClosed && st.log.IsHeadProven() && (state.hasEnded || state.run == wire.Run{}) {
 		state.isWitness, state.maxRelayCount = st.isWitness, st.maxRelayCount
 	}
@@ -196,11 +208,17 @@ func (s *Server) collectRuns() (runFileContent, map[*stream]runState) {
 	defer s.mutex.Unlock()
 	content := runFileContent{FormatVersion: runFormatVersion, Streams: make(map[protocol.StreamID]runRecord, len(s.streams))}
 	states := make(map[*stream]runState, len(s.streams))
+	for id, record := range s.runFile.loaded {
+		if record.NeedsExchange {
+			content.Streams[id] = record
+		}
+	}
 	for id, st := range s.streams {
 		st.mutex.Lock()
 		state := st.getRunStateLocked()
 		states[st], content.Streams[id] = state, runRecord{
 			Proof: st.log.ProveRun(), MaxRelayCount: state.maxRelayCount, IsWitness: state.isWitness, RouteVersion: state.routeVersion,
+			Branches: st.branches.listProofs(), NeedsExchange: state.needsExchange,
 		}
 		st.mutex.Unlock()
 	}

@@ -47,6 +47,7 @@ type Server struct {
 	workerMutex sync.Mutex
 
 	followLimiter, fillLimiter, replayLimiter *rate.Limiter
+	exchangeLimiter                           *rate.Limiter
 	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
 	// historyBytes is the sum over all streams, and unreadBytes the part of it that is due on some feed.
 	historyBytes, unreadBytes atomic.Int64
@@ -82,6 +83,7 @@ func Start(config Config) (*Server, error) {
 		subscribers:   admission.NewCapacity[*subscriber](),
 		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
 	}
+	s.exchangeLimiter = rate.NewLimiter(followRate, 4*followRate)
 	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.runFile = openRunFile(config)
@@ -129,6 +131,9 @@ func (s *Server) startWorker(work func()) bool {
 // Close sends the pending batches, tells every client to move, and waits until the Server's goroutines have
 // ended. A client that does not read delays it by about two seconds. It always returns nil.
 func (s *Server) Close() error {
+	if len(s.listStreams()) > 0 {
+		s.runFile.requestWrite() // It stores each run's latest frame, for an exchange after the restart.
+	}
 	s.workerMutex.Lock()
 	s.cancel()
 	s.workerMutex.Unlock()
@@ -176,8 +181,10 @@ func (s *Server) authorizeClient(c *connection, client *Client) (role, error) {
 		newRole = s.authorizeFetch
 	case wire.TypeProbe:
 		newRole = s.authorizeProbe
+	case wire.TypeProofExchange:
+		newRole = s.answerProofExchange
 	default:
-		return nil, fmt.Errorf("%w: first frame has type %d, expected Subscribe, Attach, Fetch or Probe", wire.ErrMalformedFrame, frameType)
+		return nil, fmt.Errorf("%w: first frame has type %d, expected Subscribe, Attach, Fetch, Probe or ProofExchange", wire.ErrMalformedFrame, frameType)
 	}
 	if client.Key == (identity.PublicKey{}) {
 		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "first frame of type %d needs an Ed25519 client certificate", client.FirstFrame.Type())

@@ -56,6 +56,8 @@ type stream struct {
 	follower   followerState
 	lateLink   lateLinkState
 	filler     fillerState
+	branches   branchSet
+	exchange   exchangeState
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
 	// isWitness is StreamAck.witness.
@@ -84,6 +86,7 @@ func newStream(server *Server, assigned *route) *stream {
 	}
 	st.follower.peerIndex = rand.IntN(math.MaxInt32)
 	st.route.Store(assigned)
+	st.exchange.minRelayCount = protocol.CountRelays(assigned.StreamRoute)
 	return st
 }
 
@@ -97,10 +100,15 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	}
 	previousRun, previousBytes := st.log.GetRun(), st.log.GetByteCount()
 	_, previousFrameCount := st.log.GetEmptyFrame()
+	var previousProof wire.HeadProof
+	if header.GetRun() != st.log.GetLatest().GetRun() {
+		previousProof = st.log.ProveHead()
+	}
 	outcome := st.log.Append(header, frame, protocol.NewTimestamp(now))
 	if outcome == streamlog.Superseded {
 		return outcome
 	}
+	st.updateBranchesLocked(previousProof, header)
 	if st.log.GetRun() != previousRun {
 		st.dismissPublisherLocked()
 	}
@@ -195,15 +203,17 @@ func (st *stream) addLaggingFeeds(count int) {
 	}
 }
 
-// checkTimeouts reports whether the stream has drained for the whole retention time.
+// checkTimeouts reports whether the stream has drained for the whole retention time, and has no unfinished exchange.
 func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	if !st.isClosed && st.isUnassignedForLocked(drainDelay, now) {
 		st.isClosed = true
+		st.requestExchangeLocked()
 		st.dismissPublisherLocked()
 		st.scheduleFanOutsLocked()
 	}
+	st.announceBranchesLocked(now)
 	if st.getRunStateLocked() != st.stored {
 		st.server.runFile.requestWrite()
 	}
@@ -211,7 +221,7 @@ func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.updateStatusLocked(now)
 	st.checkFollowerLocked(now)
 	st.checkFillerLocked(now)
-	return st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
+	return !st.exchange.isRunning && st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
 }
 
 func (st *stream) isUnassignedForLocked(duration time.Duration, now time.Time) bool {

@@ -133,6 +133,10 @@ func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.Link
 		var status apiv1.Status
 		err = frame.DecodeControl(&status)
 		event.Kind, event.IsStalled = subscribercore.LinkStatus, status.GetStalled()
+		// An invalid proof is no fault, because the relay's view of the publisher key may differ.
+		if branch, _ := verifier.VerifyProof(status.GetBranchProof()); branch.RunID != 0 {
+			event.Branch = &branch
+		}
 	case wire.TypePong:
 		var pong apiv1.Pong
 		err = frame.DecodeControl(&pong)

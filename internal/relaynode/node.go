@@ -2,6 +2,7 @@ package relaynode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -9,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/auditnode"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -47,7 +50,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
-		RunFile:      runFilePath,
+		RunFile: runFilePath, GetRoute: node.getOpenRoute,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -84,6 +87,14 @@ func (n *Node) connectLedger(ctx context.Context, config Config, cachePath strin
 	})
 	n.address.view = n.View
 	return nil
+}
+
+// getOpenRoute returns nil for a stream that is closed or unknown.
+func (n *Node) getOpenRoute(ctx context.Context, id protocol.StreamID) (route *apiv1.StreamRoute, err error) {
+	if route, err = n.Client.GetStreamRoute(ctx, id); errors.Is(err, client.ErrNotFound) {
+		err = nil
+	}
+	return route, err
 }
 
 // followLedger passes route changes to the forwarder and logs changes of the relay's standing.

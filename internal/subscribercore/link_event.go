@@ -39,7 +39,7 @@ const (
 	LinkInvalid
 	// LinkGap is a Gap: After, Until.
 	LinkGap
-	// LinkStatus is a Status: IsStalled.
+	// LinkStatus is a Status: IsStalled, Branch.
 	LinkStatus
 	// LinkPong is a Pong: Head.
 	LinkPong
@@ -68,6 +68,8 @@ type LinkEvent struct {
 	IsUnassigned, IsFinal bool
 	// Header has a verified signature.
 	Header wire.Header
+	// Branch, unless nil, is a verified Status.branch_proof. It is no frame of the live feed.
+	Branch *wire.Header
 	// After, Until and Head are the relay's unsigned claims.
 	After, Until, Head protocol.Sequence
 	// Frame and Err are opaque to a Link, and may be nil. A Subscription returns them to its driver.

@@ -46,6 +46,7 @@ type orderState struct {
 	minorityRun wire.Run
 	// optional is the message that StartLatest selects, if no feed is known to carry it. It is no gap if all relays lack it.
 	optional protocol.Sequence
+	branches branchState
 }
 
 // acceptEvent takes what a link event proves or carries. It returns true for the first copy of a batch.
@@ -112,6 +113,7 @@ func (s *Subscription) deliverBatches() {
 		}
 		if continuity != wire.Stale {
 			s.emitAction(Action{Kind: ActionDeliver, Relay: batch.relay, Header: batch.header, Frame: batch.frame, After: order.head.Sequence})
+			order.recordRunChange(batch.header)
 			order.head = batch.header.GetHead()
 			s.extendDrain()
 		}

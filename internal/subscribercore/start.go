@@ -135,6 +135,7 @@ func (s *Subscription) startAtLatest() {
 func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
 	s.start.isFixed, s.start.fixedAt = true, s.now
 	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
+	s.order.recordStart()
 	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
 	if proof.RunID != 0 && (head.Sequence > 0 || proof.IsPreviousUncertain) {
 		s.start.unreportedUntil = max(head.Sequence, proof.FirstSequence-1)

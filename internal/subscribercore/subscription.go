@@ -122,6 +122,7 @@ func (s *Subscription) reconcile() {
 			s.wakeAt = GetEarliest(s.wakeAt, relay.link.GetWakeTime())
 		}
 	}
+	s.checkBranches()
 	s.maintainDrain()
 }
 
@@ -165,6 +166,9 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 		s.loss.currentAt = time.Time{}
 	}
 	isFirstCopy := s.acceptEvent(relay, event)
+	if event.Branch != nil {
+		s.acceptBranch(relay, *event.Branch)
+	}
 	s.recordRepairProgress(relay, event, isFirstCopy)
 	s.promoteResumedBackup(relay)
 	if isPrimary {

@@ -67,6 +67,7 @@ const (
 	TypeRepairData
 	TypeRepairEnd
 	TypeGap
+	TypeProofExchange
 
 	typeLimit
 )

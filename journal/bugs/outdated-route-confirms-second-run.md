@@ -1,6 +1,6 @@
 # A majority that has not learned of a move lets two runs be confirmed
 
-Status: open
+Status: fixed
 
 **Found by** the design of the fix for [move-during-partition-revives-run](move-during-partition-revives-run.md).
 
@@ -12,7 +12,8 @@ Two related cases are fixed: [a gap that began too late](gap-begins-above-confir
 [a majority of which one relay knows of the move](informed-relay-confirms-outdated-route.md).
 
 **Cause.** The two sides exchange no message. The first has the inputs of a ledger outage with two dead relays, and the second those of a crash of the
-first side. A relay serves its last route without a time limit, so that streams flow during a ledger outage. A fix must change one of those two cases.
+first side. A relay serves its last route without a time limit, so that streams flow during a ledger outage. After the partition nobody showed
+the new route what the old one had confirmed.
 
 **Fixes considered on paper.**
 
@@ -22,7 +23,18 @@ first side. A relay serves its last route without a time limit, so that streams 
 | Wait for the replaced relays | That never ends if they are dead. |
 | Keep the minority ID until half of the previous route has answered | The same: after such a crash every new subscription would begin with a gap, in all later runs too. With any time limit, a longer partition is silent again. |
 | After the partition, a relay shows the standby the hidden messages, and it starts an uncertain run | It helps only while that relay is on the route, and the ledger replaces all absent relays together. |
-| The superseded publisher does so, through a new field at the relays | Untried. It needs both publishers to outlast the partition, and would narrow the bug further. |
+| The superseded publisher does so, through a new field at the relays | It needs both publishers to outlast the partition. |
+| Every relay asks every peer after each move | Up to 870 dials for one move. |
+| The exchange only informs subscribers, and supersedes no run | The lower run stays confirmed, and a later subscriber of the higher one misses it. |
 
-**Test.** `TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently` in internal/publishercore is an expected failure, and
-test/reproductions/clients/outdated-route-confirms-second-run.sh shows the loss.
+**Fix.** Whatever a relay has acknowledged is shown to the current route. Two disjoint majorities need a relay that left, or a route that grew. Such a
+relay, and one that missed a route, exchanges the signed last frames of its runs with every current relay, until all have answered, also across a restart.
+They follow the highest run, and pass the other frames to their subscribers. Both subscribers report a frame whose head they passed without a delivery
+or a gap, and repair up to one that is ahead. No publisher takes part. [Before the exchange](lasting-partition-hides-second-run.md) nobody can report the loss.
+
+**Cost.** A relay that leaves a stream makes one ledger query and dials each of its relays, at most eight a second. It retries one that is down or of the
+second release every 47 s with the default epoch. A later run of the old side now supersedes the standby even if all its relays have left. A subscriber can get a possible gap for
+messages that were never confirmed.
+
+**Test.** internal/relay/proof_exchange_test.go, and the scenarios `branch_*` of both subscribers. On real processes the gap came 7 to 13 s after the partition, on
+both sides, also when the old relays were killed after their run's end or returned to the route.

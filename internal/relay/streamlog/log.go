@@ -133,6 +133,9 @@ func (l *Log) IsRevokedBy(header wire.Header) bool {
 // GetHead returns the last message that an accepted frame has shown, or 0.
 func (l *Log) GetHead() protocol.Sequence { return l.head }
 
+// GetLatest returns the last accepted frame, or the zero Header.
+func (l *Log) GetLatest() wire.Header { return l.latest }
+
 // GetRun returns the highest run.
 func (l *Log) GetRun() wire.Run { return l.run }
 

@@ -26,11 +26,13 @@ function parseLine(line: string) {
 
 /** Restores the fields with a zero value, which a vector omits. */
 function decodeEvent({ kind = 0, relay, link = {}, route = {} }: ReturnType<typeof parseLine>): Event {
-  const header = { ...emptyHeader, ...link.header, previous: { ...emptyHeader.previous, ...link.header?.previous } };
+  const decodeHeader = (fields: typeof link) => ({ ...emptyHeader, ...fields, previous: { ...emptyHeader.previous, ...fields?.previous } });
+  const header = decodeHeader(link.header);
+  const branch = link.branch && decodeHeader(link.branch);
   return {
     kind,
     relay,
-    link: { kind: 0, after: 0n, until: 0n, head: 0n, ...link, header, frame: frameContent.subarray(0, link.frame ?? 0) },
+    link: { kind: 0, after: 0n, until: 0n, head: 0n, ...link, header, branch, frame: frameContent.subarray(0, link.frame ?? 0) },
     route: { relays: [], ...route, launchTimeMs: route.launchTime ?? 0, timing: { declaredRate: 0, clockOffset: 0, ...route.timing } },
   };
 }

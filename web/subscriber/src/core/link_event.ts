@@ -30,7 +30,7 @@ export type LinkEvent =
   | FrameEvent
   | { kind: LinkEventKind.Invalid; error?: Error }
   | { kind: LinkEventKind.Gap; after: Sequence; until: Sequence }
-  | { kind: LinkEventKind.Status; isStalled: boolean }
+  | { kind: LinkEventKind.Status; isStalled: boolean; branch?: Header | undefined }
   | { kind: LinkEventKind.Pong | LinkEventKind.RepairEnd; head: Sequence }
   | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; error?: Error };
 

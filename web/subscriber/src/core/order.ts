@@ -2,6 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Frame } from "../wire/frame.js";
 import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
 import { createPosition, getFirstSequence, getGeneration, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
+import { BranchState, recordRunChange } from "./branch.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { attributeBatch } from "./loss.js";
@@ -46,6 +47,7 @@ export class OrderState {
   minorityRun = emptyHeader;
   /** The message that Start.LATEST selects, if no feed is known to carry it. It is no gap if all relays lack it. */
   optional: Sequence = 0n;
+  readonly branches = new BranchState();
 
   get hasMissing(): boolean {
     return this.knownHead > this.head.sequence;
@@ -73,7 +75,7 @@ export class OrderState {
 }
 
 /** Takes what a link event proves or carries. Returns true for the first copy of a batch. */
-export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent): boolean {
+export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent | { kind: LinkEventKind.Status; header: Header }): boolean {
   if (!("header" in event) || event.header.runId === 0n) return false;
   const { order } = core;
   let passed = getHead(event.header).sequence;
@@ -109,6 +111,7 @@ export function deliverBatches(core: Core): void {
     if (continuity === "missing") break;
     if (continuity !== "stale") {
       core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
+      recordRunChange(order, batch.header);
       order.head = getHead(batch.header);
       core.extendDrain();
     }

@@ -2,6 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval } from "../time.js";
 import { emptyHeader, getHead, type Header, isAfter, isClaim, isMinorityRun } from "../wire/header.js";
 import { createPosition, getHigher, getIndexInRun, type Position, type Sequence } from "../wire/sequence.js";
+import { recordStart } from "./branch.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
@@ -116,6 +117,7 @@ function fixStart(core: Core, head: Position, proof: Header): void {
   core.start.fixedAt = core.now;
   order.head = head;
   order.knownHead = getHigher(order.knownHead, head.sequence);
+  recordStart(order);
   core.emitAction({ kind: ActionKind.Start, after: head.sequence });
   if (proof.runId !== 0n && (head.sequence > 0n || proof.isPreviousUncertain)) core.start.unreportedUntil = getHigher(head.sequence, proof.firstSequence - 1n);
   order.runStart = proof.firstSequence;

@@ -3,6 +3,7 @@
 
 import { distantFuture, type Time } from "../time.js";
 import { isRevokedBy } from "../wire/header.js";
+import { acceptBranch, checkBranches } from "./branch.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
 import { promoteResumedBackup } from "./detached_backlog.js";
 import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
@@ -78,6 +79,7 @@ function reconcileLinks(core: Core): void {
   for (const { link } of core.relays) {
     if (link) core.wakeAt = Math.min(core.wakeAt, link.getWakeTime());
   }
+  checkBranches(core);
   if (maintainDrain(core)) endSubscription(core);
 }
 
@@ -92,6 +94,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isPrimary) recordPrimaryFault(core, event, fault);
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
+  if (event.kind === LinkEventKind.Status && event.branch) acceptBranch(core, relay, event.branch);
   recordRepairProgress(core, relay, event, isFirstCopy);
   promoteResumedBackup(core, relay);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);

@@ -28,8 +28,12 @@ export async function decodeEvents(frame: Frame, verifier: Verifier, isUnauthent
       const { afterSequence, untilSequence } = decodeControl(frame, GapSchema);
       return [{ kind: LinkEventKind.Gap, after: afterSequence, until: untilSequence }];
     }
-    case FrameType.Status:
-      return [{ kind: LinkEventKind.Status, isStalled: decodeControl(frame, StatusSchema).stalled }];
+    case FrameType.Status: {
+      const { stalled, branchProof } = decodeControl(frame, StatusSchema);
+      // An invalid proof is no fault, because the relay's view of the publisher key may differ.
+      const branch = branchProof.length > 0 ? await verifier.verifyProof(branchProof).catch(() => undefined) : undefined;
+      return [{ kind: LinkEventKind.Status, isStalled: stalled, branch }];
+    }
     case FrameType.Pong:
       return [{ kind: LinkEventKind.Pong, head: decodeControl(frame, PongSchema).head }];
     default:

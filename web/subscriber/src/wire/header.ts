@@ -71,7 +71,7 @@ export function isClaim(header: Header): boolean {
 }
 
 /** Reports whether the frame's run started without a majority of the relays, which may still confirm an earlier run. */
-export function isMinorityRun(header: Header): boolean {
+export function isMinorityRun(header: Pick<Header, "runId">): boolean {
   return header.runId >> 32n === minorityPrefix;
 }
 

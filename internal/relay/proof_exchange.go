@@ -1,0 +1,229 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// maxExchangedProofs covers a branchSet, the log's latest frame and its highest run.
+const maxExchangedProofs = maxBranchCount + 2
+
+// exchangeState shows the current route what the relay has acknowledged under an earlier one. A majority of each may have
+// confirmed another run, and the subscribers of one would never see a frame of the other.
+type exchangeState struct {
+	// isRunning is true from a request until every relay of the route has answered.
+	isRunning    bool
+	requestCount uint64
+	// minRelayCount is the route's least size since the last request.
+	minRelayCount int
+}
+
+// reviewRouteChangeLocked requests an exchange unless each earlier majority intersects every majority of the present route, or
+// has a relay that leaves and then starts one itself.
+func (st *stream) reviewRouteChangeLocked(previousVersion uint64) {
+	current, exchange := st.route.Load(), &st.exchange
+	relayCount := protocol.CountRelays(current.StreamRoute)
+	exchange.minRelayCount = min(exchange.minRelayCount, relayCount)
+	mayHaveLeft := !st.unassignedAt.IsZero() || current.GetRouteVersion() != previousVersion && current.GetRouteVersion() != previousVersion+1
+	if mayHaveLeft || (exchange.minRelayCount/2+1)+(relayCount/2+1) <= relayCount {
+		st.requestExchangeLocked()
+	}
+}
+
+func (st *stream) requestExchangeLocked() {
+	exchange := &st.exchange
+	exchange.requestCount, exchange.minRelayCount = exchange.requestCount+1, protocol.CountRelays(st.route.Load().StreamRoute)
+	if !exchange.isRunning && st.server.config.GetRoute != nil && st.log.GetRun() != (wire.Run{}) {
+		exchange.isRunning = true
+		st.server.startWorker(st.runExchange)
+	}
+}
+
+// getExchangeVersionLocked returns a number above 0 that rises whenever the peers must be asked again.
+func (st *stream) getExchangeVersionLocked() uint64 {
+	return 1 + st.exchange.requestCount + st.branches.version
+}
+
+// retryUntilDone repeats attempt with a backoff, until it succeeds or the Server closes.
+func (s *Server) retryUntilDone(attempt func() (isDone bool)) {
+	for attemptCount := 0; s.exchangeLimiter.Wait(s.ctx) == nil && !attempt(); attemptCount++ {
+		_ = retry.Sleep(s.ctx, retry.GetDelay(attemptCount, minFollowDelay, s.config.getSilenceTimeout())) // Wait fails too.
+	}
+}
+
+func (st *stream) runExchange() {
+	// versionByPeer has the exchange version of each peer's last answered request. stream.mutex guards it.
+	versionByPeer := make(map[uint32]uint64)
+	st.server.retryUntilDone(func() bool {
+		peers, err := st.listCurrentPeers()
+		if err != nil {
+			return false
+		}
+		var calls sync.WaitGroup
+		st.mutex.Lock()
+		version := st.getExchangeVersionLocked()
+		request := &apiv1.ProofExchange{StreamId: uint32(st.id), HeadProofs: append(st.branches.listProofs(), st.log.ProveHead())}
+		if !st.log.IsHeadProven() {
+			request.HeadProofs = append(request.HeadProofs, st.log.ProveRun())
+		}
+		st.scheduleAnnouncementsLocked(st.server.config.Now())
+		var hasFailed atomic.Bool
+		for _, peer := range peers {
+			if versionByPeer[peer.GetRelayId()] == version {
+				continue
+			}
+			calls.Go(func() {
+				if !st.exchangeProofs(peer, request) {
+					hasFailed.Store(true)
+					return
+				}
+				st.mutex.Lock()
+				defer st.mutex.Unlock()
+				versionByPeer[peer.GetRelayId()] = version
+			})
+		}
+		st.mutex.Unlock()
+		calls.Wait()
+		st.mutex.Lock()
+		defer st.mutex.Unlock()
+		st.exchange.isRunning = hasFailed.Load() || version != st.getExchangeVersionLocked()
+		return !st.exchange.isRunning
+	})
+}
+
+// listCurrentPeers asks the ledger if the relay has left the stream. A closed stream has no peers.
+func (st *stream) listCurrentPeers() ([]*apiv1.RelayEndpoint, error) {
+	st.mutex.Lock()
+	isAssigned := st.unassignedAt.IsZero() && !st.isClosed
+	st.mutex.Unlock()
+	if isAssigned {
+		return st.listPeers(), nil
+	}
+	current, err := st.server.config.GetRoute(st.server.ctx, st.id)
+	return (&route{StreamRoute: current}).listPeers(st.server.nodeKey), err
+}
+
+// exchangeProofs reports whether peer has answered request.
+func (st *stream) exchangeProofs(peer *apiv1.RelayEndpoint, request *apiv1.ProofExchange) (isAnswered bool) {
+	s := st.server
+	if s.exchangeLimiter.Wait(s.ctx) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	defer cancel()
+	err := s.peerDialer.exchangeFrames(ctx, peer, wire.EncodeControl(wire.TypeProofExchange, request), func(frame wire.Frame) error {
+		if isAnswered || frame.Type() != wire.TypeProofExchange {
+			return newUnexpectedFrameError(frame)
+		}
+		isAnswered = true
+		return decodeAndHandle(frame, func(answer *apiv1.ProofExchange) error {
+			_, err := st.mergeProofs(answer.GetHeadProofs())
+			return err
+		})
+	})
+	if !isAnswered {
+		s.config.Logger.Debug("proof exchange failed", "stream", st.id, "peer", peer.GetRelayId(), "error", err)
+	}
+	return isAnswered
+}
+
+// mergeProofs follows the highest run among proofs, so that no lower one is confirmed any longer, and keeps them as
+// branches. It returns the proofs of the relay's own runs that the sender's may hide.
+func (st *stream) mergeProofs(proofs [][]byte) (answer [][]byte, err error) {
+	if len(proofs) > maxExchangedProofs {
+		return nil, fmt.Errorf("%w: ProofExchange has %d proofs, limit is %d", wire.ErrMalformedFrame, len(proofs), maxExchangedProofs)
+	}
+	var verified []branch
+	now := st.server.config.Now()
+	for _, proof := range proofs {
+		header, _ := st.route.Load().verifier.VerifyProof(proof) // The sender's view of the publisher key may differ.
+		if header.RunID == 0 {
+			continue
+		}
+		// A minority run hides no lower run from its subscribers.
+		if verified = append(verified, branch{header: header, proof: proof}); !header.RunID.IsMinority() {
+			st.raiseRun(proof, now)
+		}
+	}
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	ownRun, ownProof := st.log.GetRun(), st.log.ProveHead()
+	st.addBranchLocked(ownProof)
+	for _, entry := range verified {
+		st.addBranchLocked(entry.proof)
+		if run := entry.header.GetRun(); run.Generation == ownRun.Generation && run != ownRun && !run.ID.IsMinority() && !entry.header.IsClaim() {
+			answer = [][]byte{ownProof} // Neither run replaces the other.
+		}
+	}
+	st.scheduleAnnouncementsLocked(now)
+	return append(answer, st.branches.listProofs()...), nil
+}
+
+// exchangeAnswer is the role of a client that has sent a ProofExchange.
+type exchangeAnswer struct {
+	refusedRole
+	connection *connection
+	answer     *apiv1.ProofExchange
+}
+
+func (s *Server) answerProofExchange(c *connection, _ identity.PublicKey, frame wire.Frame) (role, error) {
+	var request apiv1.ProofExchange
+	if err := frame.DecodeControl(&request); err != nil {
+		return nil, err
+	}
+	st, err := s.getStream(protocol.StreamID(request.GetStreamId()))
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := st.mergeProofs(request.GetHeadProofs())
+	return exchangeAnswer{
+		refusedRole: refusedRole{newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "relay has sent its proofs")},
+		connection:  c, answer: &apiv1.ProofExchange{StreamId: request.GetStreamId(), HeadProofs: proofs},
+	}, err
+}
+
+func (a exchangeAnswer) start() error {
+	a.connection.sendControl(wire.TypeProofExchange, a.answer)
+	return a.cause
+}
+
+// startStoredExchangesLocked covers the streams of the run file that the first routes lack. Each record stays in the file until
+// its exchange has ended.
+func (s *Server) startStoredExchangesLocked() {
+	for id, record := range s.runFile.loaded {
+		record.NeedsExchange = s.config.GetRoute != nil && len(record.Proof) > 0
+		if s.runFile.loaded[id] = record; record.NeedsExchange {
+			s.startWorker(func() { s.runStoredExchange(id, record) })
+		}
+	}
+}
+
+func (s *Server) runStoredExchange(id protocol.StreamID, record runRecord) {
+	var encoded *apiv1.StreamRoute
+	s.retryUntilDone(func() bool {
+		var err error
+		encoded, err = s.config.GetRoute(s.ctx, id)
+		return err == nil
+	})
+	if current, err := s.decodeRoute(encoded); err == nil { // A closed stream has no keys.
+		detached := newStream(s, current)
+		detached.isClosed = true
+		if _, err := detached.mergeProofs(append([][]byte{record.Proof}, record.Branches...)); err == nil {
+			detached.runExchange()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isUnassigned := s.runFile.loaded[id]; isUnassigned && s.ctx.Err() == nil {
+		record.NeedsExchange = false
+		s.runFile.loaded[id] = record
+	}
+}
