@@ -99,7 +99,7 @@ type layout struct {
 	separator rune
 	columns   []*column
 	warnings  []string
-	// cellCount includes the header's empty titles.
+	// cellCount includes the header's empty titles, and trailing commas that every row has.
 	cellCount int
 }
 

@@ -19,9 +19,10 @@ var (
 		`(\d{1,3}(?:,\d{3})+)(?:\.0+)?|(\d{1,3}(?:\.\d{3})+)(?:,0+)?|(\d{1,3}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]0+)?)$`)
 	ambiguousPattern = regexp.MustCompile(`^\+?\d{1,3}[.,]\d{3}$`)
 	numberPattern    = regexp.MustCompile(`^\d[\d., ]*[A-Za-z]{0,2}$`)
-	// settingPattern matches a number in any format or with any unit, and a key with any prefix or length.
-	settingPattern     = regexp.MustCompile(`^\PL*\d|[[:xdigit:]]{32}`)
+	// settingPattern matches a number in any format and within any text, and a key with any prefix or length.
+	settingPattern     = regexp.MustCompile(`\p{Nd}|[[:xdigit:]]{32}`)
 	digitGroupsPattern = regexp.MustCompile(`^\+?\d{1,3},\d{3}(?:\.\d+)?$`)
+	splitNumberPattern = regexp.MustCompile(`(?:^|,)\+?\d{1,3},\d{3}(?:\D|$)`)
 	nonDigitPattern    = regexp.MustCompile(`\D`)
 )
 

@@ -34,6 +34,7 @@ func Parse(content []byte, defaults *apiv1.StreamSettings) (orders []*apiv1.Stre
 	if err != nil {
 		return nil, nil, err
 	}
+	layout.cellCount = max(layout.cellCount, countUnsplitCells(body))
 	orders, err = parseRows(layout, body, defaults)
 	return orders, layout.warnings, err
 }
@@ -136,9 +137,32 @@ func (l *layout) checkSplitNumbers(cells []string) error {
 		if !slices.Contains(knownColumns, current) || current.name == "name" || !digitGroupsPattern.MatchString(joined) {
 			continue
 		}
-		if nextText[0] == '0' || canShift && (hasNumericNote || len(cells) > l.cellCount) {
+		if nextText[0] == '0' || canShift && hasNumericNote {
 			return fmt.Errorf("%s: %.40q may be one number or two cells; write digits only, or separate the columns with semicolons", current.name, joined)
+		}
+		if canShift && len(cells) > l.cellCount {
+			return fmt.Errorf("%s: %.40q may be one number, because the row has %d cells, expected %d; write digits only, or remove the trailing comma",
+				current.name, joined, len(cells), l.cellCount)
 		}
 	}
 	return nil
+}
+
+// countUnsplitCells returns the number of cells that every row of a comma-separated body has. It returns 0 if the rows
+// differ, or if each may owe a cell to a split number.
+func countUnsplitCells(body []byte) (cellCount int) {
+	rows, hasUnsplitRow := newRowReader(body, ','), false
+	for cells, err := rows.Read(); err == nil; cells, err = rows.Read() {
+		if strings.TrimSpace(strings.Join(cells, "")) == "" {
+			continue
+		}
+		if cellCount != 0 && len(cells) != cellCount {
+			return 0
+		}
+		cellCount, hasUnsplitRow = len(cells), hasUnsplitRow || !splitNumberPattern.MatchString(strings.Join(cells, ","))
+	}
+	if !hasUnsplitRow {
+		return 0
+	}
+	return cellCount
 }

@@ -52,7 +52,7 @@ func TestUnknownNumericColumnIsAWarningUnlessItResemblesASetting(t *testing.T) {
 }
 
 func TestMisspelledTitleIsAnErrorInEveryNumberFormat(t *testing.T) {
-	for _, value := range []string{"50'000", "50\u00a0000", "50\u202f000", "50_000", "+5", "$50", ".5", "2 seconds", "5E+04", "0x" + strings.Repeat("ab", 32), strings.Repeat("ab", 31)} {
+	for _, value := range []string{"50'000", "50\u00a0000", "50\u202f000", "50_000", "+5", "$50", "USD 5000", "about 2 s", "５００", ".5", "2 seconds", "5E+04", "0x" + strings.Repeat("ab", 32), strings.Repeat("ab", 31)} {
 		_, err := readList(t, "name;pay_per_epoch;funding;min_stake\na;1;1;"+value)
 		assert.ErrorContains(t, err, "could be a setting", value)
 	}
@@ -67,6 +67,7 @@ func TestVariantsGiveTheSameOrders(t *testing.T) {
 		"decomposed accent": strings.ReplaceAll(clean, "ü", "u\u0308"),
 		"own text column":   "Remarks," + header + "renew in May,quotes,5000,1500000,7\n,Zürich,300,900,\n",
 		"trailing commas":   strings.ReplaceAll(clean[:len(clean)-1], "7\n", "7,\n") + ",\n",
+		"comma on each row": header + "quotes,5000,1500000,7,\nZürich,300,900,5,\n",
 		"padded header":     "name,pay_per_epoch,funding,relay_count,,\nquotes,5000,1500000,7,,\nZürich,300,900,5,,\n",
 		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
 		"UTF-16 with tabs":  utf16,
@@ -116,6 +117,19 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 	} {
 		_, err := readList(t, content)
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestTrailingCommaIsEvidenceOfASplitUnlessTheFileShowsOtherwise(t *testing.T) {
+	for _, rows := range []string{
+		"a,300,900,5,\n",
+		"a,300,900,5,\nb,1,500,7,\n",
+		"a,300,900,5,\nb,1000,5000,7,\nc,1000,5000,7\n",
+		"a,300,900,5,,\nb,1000,5000,7,\n",
+	} {
+		_, err := readList(t, header+rows)
+		assert.ErrorContains(t, err, `line 2: pay_per_epoch: "300,900" may be one number`, rows)
+		assert.ErrorContains(t, err, "remove the trailing comma", rows)
 	}
 }
 
