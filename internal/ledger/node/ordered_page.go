@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"iter"
 	"slices"
@@ -39,46 +38,52 @@ type sortedElement struct {
 // pageBoundary is the content of a sorted list's token. An offset would skip an element whenever an earlier one leaves
 // the list.
 type pageBoundary struct {
-	Last sortedElement `json:"last"`
-	Next sortedElement `json:"next"`
-	// ListedIDs is the encodeIDSet of the listed elements around Last. Last.ID is 0 if it has every listed element.
-	ListedIDs []byte `json:"listed,omitempty"`
+	Last sortedElement `json:"last,omitzero"`
+	Next sortedElement `json:"next,omitzero"`
+	// listedIDs is the encodeIDSet of every listed element if Last.ID is 0, and otherwise of those around Last.
+	listedIDs []byte
 }
 
-// maxOverlapCount limits ListedIDs, so that a token fits a URL. Keys count down at different rates, so the elements near
-// a boundary cross it. The boundary therefore lies in the middle of elements that the token names.
-const maxOverlapCount = 500
+const (
+	// maxIDSetBytes lets a token fit a URL, and holds any set of IDs up to 40,000.
+	maxIDSetBytes = 5 << 10
+	// maxOverlapCount is the number of elements that a token names if it cannot name all listed ones. Keys count down at
+	// different rates, so the elements near a boundary cross it. The boundary therefore lies in the middle of them.
+	maxOverlapCount = 500
+)
 
-// encodeIDSet returns the differences of the sorted IDs as varints.
-func encodeIDSet(elements []sortedElement) (encoded []byte) {
-	ids := getRecords(elements, func(element sortedElement) uint32 { return element.ID })
-	slices.Sort(ids)
-	var previousID uint32
-	for _, id := range ids {
-		encoded, previousID = binary.AppendUvarint(encoded, uint64(id-previousID)), id
-	}
-	return encoded
+func (b pageBoundary) encodeToken() string {
+	encoded, _ := json.Marshal(b) // Integers and strings always encode.
+	return base64.RawURLEncoding.EncodeToString(encoded) + "." + base64.RawURLEncoding.EncodeToString(b.listedIDs)
 }
 
-// decodeIDSet stops at a malformed varint.
-func decodeIDSet(encoded []byte) map[uint32]bool {
-	ids := map[uint32]bool{}
-	var id uint32
-	for difference, size := binary.Uvarint(encoded); size > 0; difference, size = binary.Uvarint(encoded) {
-		id, encoded = id+uint32(difference), encoded[size:]
-		ids[id] = true
+func decodePageBoundary(token string) (*pageBoundary, error) {
+	boundaryText, idSetText, _ := strings.Cut(token, ".")
+	encoded, boundaryErr := base64.RawURLEncoding.DecodeString(boundaryText)
+	listedIDs, idSetErr := base64.RawURLEncoding.DecodeString(idSetText)
+	boundary := &pageBoundary{listedIDs: listedIDs}
+	if boundaryErr != nil || idSetErr != nil || json.Unmarshal(encoded, boundary) != nil {
+		return nil, newInvalidTokenError(token)
 	}
-	return ids
+	return boundary, nil
+}
+
+func encodeElementIDs(elements ...[]sortedElement) []byte {
+	return encodeIDSet(getRecords(slices.Concat(elements...), func(element sortedElement) uint32 { return element.ID }))
 }
 
 // newPageBoundary describes a list whose first unlisted element is elements[end]. isListed covers the later ones.
+// Time and settlements can reorder all numeric keys at once, so only an order by text can rely on the last key.
 func newPageBoundary(elements []sortedElement, end int, isListed map[uint32]bool) (boundary pageBoundary) {
 	start := end
-	if slices.ContainsFunc(elements, func(element sortedElement) bool { return element.Revision != 0 }) {
+	if elements[end].Text == "" {
 		overlap := slices.DeleteFunc(slices.Clone(elements[end:]), func(element sortedElement) bool { return !isListed[element.ID] })
+		if boundary.listedIDs = encodeElementIDs(overlap, elements[:end]); len(boundary.listedIDs) <= maxIDSetBytes {
+			return boundary
+		}
 		overlap = overlap[:min(len(overlap), maxOverlapCount)]
 		start = max(0, end-(maxOverlapCount-len(overlap)))
-		boundary.ListedIDs = encodeIDSet(append(overlap, elements[start:end]...))
+		boundary.listedIDs = encodeElementIDs(overlap, elements[start:end])
 		if start > 0 { // Elements cross in both directions.
 			start += (end - start) / 2
 		}
@@ -115,9 +120,8 @@ func parseOrderedPage(requested *apiv1.Page, order protoreflect.Enum, isDescendi
 	}
 	selected = orderedPage{isSorted: order.Number() != 0 || isDescending, isDescending: isDescending}
 	if token := requested.GetToken(); selected.isSorted && token != "" {
-		encoded, err := base64.RawURLEncoding.DecodeString(token)
-		if err != nil || json.Unmarshal(encoded, &selected.boundary) != nil {
-			return orderedPage{}, newInvalidTokenError(token)
+		if selected.boundary, err = decodePageBoundary(token); err != nil {
+			return orderedPage{}, err
 		}
 		requested = &apiv1.Page{Size: requested.Size}
 	}
@@ -145,7 +149,7 @@ func cutOrderedPage[ID ~uint32](selected orderedPage, ids iter.Seq[ID], getKey f
 	var start int
 	var isListed map[uint32]bool
 	if boundary := selected.boundary; boundary != nil {
-		if isListed = decodeIDSet(boundary.ListedIDs); boundary.Last.ID != 0 {
+		if isListed = decodeIDSet(boundary.listedIDs); boundary.Last.ID != 0 {
 			start = selected.findStart(elements, func(id uint32) sortKey { return getKey(ID(id)) })
 		}
 	}
@@ -155,8 +159,7 @@ func cutOrderedPage[ID ~uint32](selected orderedPage, ids iter.Seq[ID], getKey f
 		case len(pageIDs) < selected.Size:
 			pageIDs = append(pageIDs, ID(id))
 		default:
-			encoded, _ := json.Marshal(newPageBoundary(elements, index, isListed)) // Integers, strings and bytes always encode.
-			nextToken = base64.RawURLEncoding.EncodeToString(encoded)
+			nextToken = newPageBoundary(elements, index, isListed).encodeToken()
 		}
 	}
 	return pageIDs, nextToken, uint32(len(elements))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -10,6 +11,9 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 )
+
+// maxTokenLength leaves room for a dashboard URL's other parameters in the 8 KiB request line that proxies accept.
+const maxTokenLength = 7 << 10
 
 func countDown(keys map[uint32]sortKey, _ uint32) {
 	for id, key := range keys {
@@ -55,7 +59,7 @@ func TestLongListHoldsEachElementOnceWhileKeysCountDownAtDifferentRates(t *testi
 				require.NoError(t, err)
 				var ids []uint32
 				ids, token, _ = cutOrderedPage(selected, maps.Keys(keys), func(id uint32) sortKey { return keys[id] })
-				require.Less(t, len(token), rpc.MaxQueryBytes/4)
+				require.Less(t, len(token), maxTokenLength)
 				listedIDs = append(listedIDs, ids...)
 				for id, key := range keys {
 					keys[id] = sortKey{Number: key.Number - uint64(id/idStride%3*4), Revision: 1}
@@ -63,6 +67,29 @@ func TestLongListHoldsEachElementOnceWhileKeysCountDownAtDifferentRates(t *testi
 			}
 			slices.Sort(listedIDs)
 			require.True(t, slices.Equal(slices.Sorted(maps.Keys(keys)), listedIDs), "page size %d, descending %v", pageSize, isDescending)
+		}
+	}
+}
+
+// Streams with nearly equal runways can change their whole order within a round, and a settlement changes every deposit.
+func TestLongListHoldsEachElementOnceWhateverTheChangeOfOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for elementCount, pageSize := range map[int]uint32{700: 100, 40_000: rpc.MaxPageSize} {
+		for revision := range uint64(2) {
+			var listedIDs []uint32
+			for token := ""; token != "" || listedIDs == nil; {
+				selected, err := parseOrderedPage(&apiv1.Page{Size: pageSize, Token: token}, apiv1.StreamSort_STREAM_SORT_RUNWAY, false)
+				require.NoError(t, err)
+				var ids []uint32
+				keys := random.Perm(elementCount + 1)
+				ids, token, _ = cutOrderedPage(selected, iterateIDs[uint32](elementCount), func(id uint32) sortKey {
+					return sortKey{Number: uint64(keys[id]), Revision: revision}
+				})
+				require.Less(t, len(token), maxTokenLength)
+				listedIDs = append(listedIDs, ids...)
+			}
+			slices.Sort(listedIDs)
+			require.True(t, slices.Equal(slices.Collect(iterateIDs[uint32](elementCount)), listedIDs), "%d elements, revision %d", elementCount, revision)
 		}
 	}
 }
@@ -87,7 +114,7 @@ func TestSortedPagesHoldEachUnchangedElementOnce(t *testing.T) {
 }
 
 func FuzzParseOrderedPage(f *testing.F) {
-	for _, token := range []string{"2", "bnVsbA", "eyJsYXN0Ijp7ImlkIjo5OSwicmV2aXNpb24iOjF9fQ"} {
+	for _, token := range []string{"2", "bnVsbA", "e30.AP8", "e30._wE", "eyJsYXN0Ijp7ImlkIjo5OSwicmV2aXNpb24iOjF9fQ"} {
 		f.Add(token)
 	}
 	f.Fuzz(func(t *testing.T, token string) {
