@@ -194,6 +194,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A crashed sentinel switches off the peer audit too](bugs/crashed-sentinel-stops-peer-audit.md)
 - [A token with a critical header extension is admitted](bugs/critical-header-is-ignored.md)
 - [Importing the names that `stream list --csv` printed funds streams twice](bugs/csv-round-trip-funds-twice.md)
+- [A currency before a number hides a misspelled title from an import](bugs/currency-hides-misspelled-title.md)
 - [A relay that missed a run makes `--latest` start with an outdated message](bugs/cut-off-relay-gives-outdated-latest.md)
 - [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
 - [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
@@ -295,6 +296,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A pause of four epochs, or a lost machine, ejected an honest relay](bugs/long-pause-ejects.md)
 - [With rounds longer than the grace, a relay lost pay for time before its outage](bugs/long-rounds-unpay-served-time.md)
 - [Long samples of a bursty stream empty the sentinel's budget](bugs/long-samples-empty-the-budget.md)
+- [A sorted list of over 500 streams can omit one](bugs/long-sorted-list-omits-stream.md)
 - [The tests of relays that lie were deleted](bugs/lost-lying-relay-tests.md)
 - [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
 - [A suspended relay lifted its own suspension](bugs/maintenance-lifts-suspension.md)
@@ -451,6 +453,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
 - [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
 - [A retried top-up is rejected after its stream's name was reused](bugs/top-up-retry-misses-reused-name.md)
+- [An import refuses a valid file whose rows end with a comma](bugs/trailing-commas-refuse-valid-row.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
 - [Two service keys that are registered in one round share a serial](bugs/two-service-keys-share-serial.md)
 - [A grant that never arrived makes a maintenance count as an outage](bugs/undelivered-grant-burns-pay.md)
