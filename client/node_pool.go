@@ -167,6 +167,12 @@ func (p *nodePool) listStandbyServices() (services []apiv1connect.LedgerServiceC
 	return services
 }
 
+func (p *nodePool) listNodes() []*nodeConnection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.nodes)
+}
+
 // findNode returns nil for an unknown id.
 func (p *nodePool) findNode(id ReplicaID) *nodeConnection {
 	p.mutex.Lock()

@@ -30,7 +30,19 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 				c.nodes.countWatch(-1)
 			}
 		}()
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		probeContext, stopProbe := context.WithCancel(ctx)
+		defer stopProbe()
+		go func(watched *nodeConnection) {
+			if responder := c.findResponsiveNode(probeContext, watched); responder != nil {
+				c.nodes.failOver(watched)
+				c.nodes.prefer(ReplicaID(responder.member.Id))
+				cancel(errStreamSilent)
+			}
+		}(current.node)
 		return receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
+			stopProbe()
 			if update == nil {
 				update = part
 			} else {

@@ -128,7 +128,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
-- [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
@@ -138,12 +137,9 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
-- [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
-- [A stop is sometimes paid wrongly while one ledger node's API drops packets](bugs/silent-api-misdates-stops.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
@@ -297,6 +293,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With rounds longer than the grace, a relay lost pay for time before its outage](bugs/long-rounds-unpay-served-time.md)
 - [Long samples of a bursty stream empty the sentinel's budget](bugs/long-samples-empty-the-budget.md)
 - [A sorted list of over 500 streams can omit one](bugs/long-sorted-list-omits-stream.md)
+- [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [The tests of relays that lie were deleted](bugs/lost-lying-relay-tests.md)
 - [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
 - [A suspended relay lifted its own suspension](bugs/maintenance-lifts-suspension.md)
@@ -388,6 +385,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A repeated request could stop the ledger for good](bugs/retry-bricks-ledger.md)
 - [A backup taken after a repeated request restored to a history that never verified](bugs/retry-corrupts-backup.md)
 - [After a repeated request, every statement of the account was wrong](bugs/retry-falsifies-past-statement.md)
+- [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
+- [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [A verdict suspended a relay long after its return](bugs/returned-relay-is-suspended.md)
 - [The history checker's partitions missed a node, and its clone of a new member could not start](bugs/reused-process-id-defeats-partition.md)
 - [A rolling restart passes a wrong step of all clocks on to the ledger](bugs/rolling-restart-follows-wrong-clocks.md)
@@ -411,6 +410,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that a periodic `publish` command cannot reach loses over half of its pay](bugs/short-runs-convict-following-relay.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
 - [Without a sentinel, a relay that forwards nothing outlasts three epochs in a small network](bugs/silence-without-sentinel-stays.md)
+- [A stop is sometimes paid wrongly while one ledger node's API drops packets](bugs/silent-api-misdates-stops.md)
 - [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
 - [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)

@@ -427,7 +427,9 @@ type Presence struct {
 	// Bit id % 8 of byte id / 8 is set for each relay ID.
 	RelayBitmap []byte `protobuf:"bytes,2,opt,name=relay_bitmap,json=relayBitmap,proto3" json:"relay_bitmap,omitempty"`
 	// Rules 3. Without it the report counts as made at the last seal.
-	Date          *ReportDate `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
+	Date *ReportDate `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
+	// Rules 3. For the relays whose keepalive was overdue and had a RelayUptime.
+	Downtimes     []*ReportedDowntime `protobuf:"bytes,4,rep,name=downtimes,proto3" json:"downtimes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,66 @@ func (x *Presence) GetDate() *ReportDate {
 	return nil
 }
 
+func (x *Presence) GetDowntimes() []*ReportedDowntime {
+	if x != nil {
+		return x.Downtimes
+	}
+	return nil
+}
+
+// ReportedDowntime is a RelayUptime in the ledger's time. The relay has run since the end of period, which may be empty.
+type ReportedDowntime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportedDowntime) Reset() {
+	*x = ReportedDowntime{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedDowntime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedDowntime) ProtoMessage() {}
+
+func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedDowntime.ProtoReflect.Descriptor instead.
+func (*ReportedDowntime) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReportedDowntime) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *ReportedDowntime) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
 // ReportDate says when a ledger node made a report.
 type ReportDate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -497,7 +559,7 @@ type ReportDate struct {
 
 func (x *ReportDate) Reset() {
 	*x = ReportDate{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +571,7 @@ func (x *ReportDate) String() string {
 func (*ReportDate) ProtoMessage() {}
 
 func (x *ReportDate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +584,7 @@ func (x *ReportDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDate.ProtoReflect.Descriptor instead.
 func (*ReportDate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportDate) GetMinTimeMs() int64 {
@@ -564,7 +626,7 @@ type LedgerCheckpoint struct {
 
 func (x *LedgerCheckpoint) Reset() {
 	*x = LedgerCheckpoint{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +638,7 @@ func (x *LedgerCheckpoint) String() string {
 func (*LedgerCheckpoint) ProtoMessage() {}
 
 func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +651,7 @@ func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCheckpoint.ProtoReflect.Descriptor instead.
 func (*LedgerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LedgerCheckpoint) GetRound() uint64 {
@@ -647,7 +709,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +721,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +734,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -701,7 +763,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +775,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +788,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -758,7 +820,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +832,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +845,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -825,7 +887,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +899,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +912,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -887,7 +949,7 @@ type MachineSnapshot struct {
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +961,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +974,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -997,7 +1059,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1071,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1084,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -1109,7 +1171,7 @@ type RepairMessage struct {
 
 func (x *RepairMessage) Reset() {
 	*x = RepairMessage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1183,7 @@ func (x *RepairMessage) String() string {
 func (*RepairMessage) ProtoMessage() {}
 
 func (x *RepairMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1196,7 @@ func (x *RepairMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
 func (*RepairMessage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairMessage) GetRecordIndex() uint64 {
@@ -1169,7 +1231,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1243,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1256,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -1215,7 +1277,7 @@ var File_streamjury_v1_entry_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xf9\x02\n" +
+	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xf9\x02\n" +
 	"\x05Entry\x12>\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.streamjury.v1.TransactionH\x00R\vtransaction\x129\n" +
 	"\n" +
@@ -1241,11 +1303,15 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"new_leader\x18\x03 \x01(\bR\tnewLeader\"A\n" +
 	"\vRevealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"y\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb8\x01\n" +
 	"\bPresence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\x12-\n" +
-	"\x04date\x18\x03 \x01(\v2\x19.streamjury.v1.ReportDateR\x04date\"o\n" +
+	"\x04date\x18\x03 \x01(\v2\x19.streamjury.v1.ReportDateR\x04date\x12=\n" +
+	"\tdowntimes\x18\x04 \x03(\v2\x1f.streamjury.v1.ReportedDowntimeR\tdowntimes\"\\\n" +
+	"\x10ReportedDowntime\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12-\n" +
+	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\"o\n" +
 	"\n" +
 	"ReportDate\x12\x1e\n" +
 	"\vmin_time_ms\x18\x01 \x01(\x03R\tminTimeMs\x12\x1e\n" +
@@ -1321,7 +1387,7 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: streamjury.v1.Entry
 	(*Lineage)(nil),           // 1: streamjury.v1.Lineage
@@ -1329,48 +1395,52 @@ var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*SealRound)(nil),         // 3: streamjury.v1.SealRound
 	(*RevealRound)(nil),       // 4: streamjury.v1.RevealRound
 	(*Presence)(nil),          // 5: streamjury.v1.Presence
-	(*ReportDate)(nil),        // 6: streamjury.v1.ReportDate
-	(*LedgerCheckpoint)(nil),  // 7: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 8: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 9: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 10: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 11: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 12: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 13: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),     // 14: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),        // 15: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 16: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 17: streamjury.v1.KeygenMessage
-	(*TransactionResult)(nil), // 18: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 19: streamjury.v1.Event
-	(*Genesis)(nil),           // 20: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 21: streamjury.v1.BeaconState
+	(*ReportedDowntime)(nil),  // 6: streamjury.v1.ReportedDowntime
+	(*ReportDate)(nil),        // 7: streamjury.v1.ReportDate
+	(*LedgerCheckpoint)(nil),  // 8: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),     // 9: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),           // 10: streamjury.v1.Outcome
+	(*InclusionProof)(nil),    // 11: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),      // 12: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),   // 13: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),      // 14: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),     // 15: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),        // 16: streamjury.v1.RoundShare
+	(*Transaction)(nil),       // 17: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),     // 18: streamjury.v1.KeygenMessage
+	(*Period)(nil),            // 19: streamjury.v1.Period
+	(*TransactionResult)(nil), // 20: streamjury.v1.TransactionResult
+	(*Event)(nil),             // 21: streamjury.v1.Event
+	(*Genesis)(nil),           // 22: streamjury.v1.Genesis
+	(*BeaconState)(nil),       // 23: streamjury.v1.BeaconState
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	16, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	17, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
 	3,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
 	4,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
 	5,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	17, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	18, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
 	1,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
-	6,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
-	18, // 7: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	19, // 8: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	7,  // 9: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	20, // 10: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	7,  // 11: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	21, // 12: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	7,  // 13: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	7,  // 14: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	1,  // 15: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	15, // 16: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	2,  // 17: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	14, // 18: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
+	6,  // 7: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
+	19, // 8: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
+	20, // 9: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	21, // 10: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	8,  // 11: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	22, // 12: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	8,  // 13: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	23, // 14: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	8,  // 15: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	8,  // 16: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	1,  // 17: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	16, // 18: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	2,  // 19: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	15, // 20: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -1381,6 +1451,7 @@ func file_streamjury_v1_entry_proto_init() {
 	file_streamjury_v1_beacon_proto_init()
 	file_streamjury_v1_event_proto_init()
 	file_streamjury_v1_genesis_proto_init()
+	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_transaction_proto_init()
 	file_streamjury_v1_entry_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Transaction)(nil),
@@ -1396,7 +1467,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3991,8 +3991,10 @@ type KeepAliveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The uptime_ms of this node's last response, plus the time since its request was sent; 0 if there was none.
 	SentAtUptimeMs int64 `protobuf:"varint,1,opt,name=sent_at_uptime_ms,json=sentAtUptimeMs,proto3" json:"sent_at_uptime_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Without it the ledger dates a stop by the arrival of keepalives alone.
+	RelayUptime   *RelayUptime `protobuf:"bytes,2,opt,name=relay_uptime,json=relayUptime,proto3" json:"relay_uptime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeepAliveRequest) Reset() {
@@ -4032,6 +4034,68 @@ func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
 	return 0
 }
 
+func (x *KeepAliveRequest) GetRelayUptime() *RelayUptime {
+	if x != nil {
+		return x.RelayUptime
+	}
+	return nil
+}
+
+// RelayUptime dates the last stop or pause of a relay's process.
+type RelayUptime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time since its end.
+	UptimeMs int64 `protobuf:"varint,1,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// Its length; 0 if that is unknown, or if a node has acknowledged it.
+	DowntimeMs    int64 `protobuf:"varint,2,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayUptime) Reset() {
+	*x = RelayUptime{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayUptime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayUptime) ProtoMessage() {}
+
+func (x *RelayUptime) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayUptime.ProtoReflect.Descriptor instead.
+func (*RelayUptime) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *RelayUptime) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *RelayUptime) GetDowntimeMs() int64 {
+	if x != nil {
+		return x.DowntimeMs
+	}
+	return 0
+}
+
 type KeepAliveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's monotonic clock when the request arrived.
@@ -4044,7 +4108,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4120,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4133,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4388,9 +4452,14 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0finclude_charges\x18\x02 \x01(\bR\x0eincludeCharges\"h\n" +
 	"\x13WatchEventsResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.streamjury.v1.EventR\x06events\x12#\n" +
-	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"=\n" +
+	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"|\n" +
 	"\x10KeepAliveRequest\x12)\n" +
-	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\"K\n" +
+	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\x12=\n" +
+	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"K\n" +
+	"\vRelayUptime\x12\x1b\n" +
+	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x1f\n" +
+	"\vdowntime_ms\x18\x02 \x01(\x03R\n" +
+	"downtimeMs\"K\n" +
 	"\x11KeepAliveResponse\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale*\xbd\x01\n" +
@@ -4469,7 +4538,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4532,182 +4601,184 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*WatchEventsRequest)(nil),         // 58: streamjury.v1.WatchEventsRequest
 	(*WatchEventsResponse)(nil),        // 59: streamjury.v1.WatchEventsResponse
 	(*KeepAliveRequest)(nil),           // 60: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 61: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 62: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 63: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 64: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 65: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 66: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 67: streamjury.v1.LedgerMember
-	(*Parameters)(nil),                 // 68: streamjury.v1.Parameters
-	(*Sponsor)(nil),                    // 69: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 70: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 71: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 72: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 73: streamjury.v1.Stream
-	(Verdict)(0),                       // 74: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 75: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 76: streamjury.v1.Case
-	(*Payment)(nil),                    // 77: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 78: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 79: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 80: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 81: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 82: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 83: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 84: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 85: streamjury.v1.Event
-	(*Genesis)(nil),                    // 86: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 87: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 88: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 89: streamjury.v1.KeyEscrow
-	(*AuditTarget)(nil),                // 90: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 91: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 92: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 93: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 94: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 95: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 96: streamjury.v1.InclusionProof
+	(*RelayUptime)(nil),                // 61: streamjury.v1.RelayUptime
+	(*KeepAliveResponse)(nil),          // 62: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 63: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 64: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 65: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 66: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 67: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 68: streamjury.v1.LedgerMember
+	(*Parameters)(nil),                 // 69: streamjury.v1.Parameters
+	(*Sponsor)(nil),                    // 70: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 71: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 72: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 73: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 74: streamjury.v1.Stream
+	(Verdict)(0),                       // 75: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 76: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 77: streamjury.v1.Case
+	(*Payment)(nil),                    // 78: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 79: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 80: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 81: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 82: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 83: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 84: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 85: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 86: streamjury.v1.Event
+	(*Genesis)(nil),                    // 87: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 88: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 89: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 90: streamjury.v1.KeyEscrow
+	(*AuditTarget)(nil),                // 91: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 92: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 93: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 94: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 95: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 96: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 97: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	62, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	63, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	63, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	64, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	65, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	66, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	67, // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	64, // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	68, // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	67, // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	65, // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	63, // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	64, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	65, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	66, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	67, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	68, // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	65, // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	69, // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	68, // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	66, // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	64, // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
 	16, // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	69, // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	70, // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
 	16, // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	70, // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	71, // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,  // 16: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	71, // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	72, // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
 	16, // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	72, // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	73, // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,  // 20: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	73, // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	74, // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
 	16, // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	74, // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	75, // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	76, // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	71, // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	73, // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	69, // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	76, // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	75, // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	76, // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	77, // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	72, // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	74, // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	70, // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	77, // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
 	16, // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
 	33, // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	64, // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	65, // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
 	35, // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
 	16, // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
 	33, // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	77, // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	78, // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	74, // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	78, // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	79, // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	75, // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
 	38, // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
 	16, // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
 	33, // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	79, // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	80, // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
 	41, // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	80, // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	81, // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
 	16, // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	80, // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	81, // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	81, // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	82, // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
 	16, // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
 	33, // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	82, // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	83, // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	83, // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	84, // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
 	54, // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	64, // 53: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	67, // 54: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	71, // 55: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	69, // 56: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	84, // 57: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	76, // 58: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	65, // 53: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	68, // 54: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	72, // 55: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	70, // 56: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	85, // 57: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	77, // 58: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
 	57, // 59: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	85, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,  // 61: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,  // 62: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,  // 63: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,  // 64: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10, // 65: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11, // 66: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	13, // 67: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	14, // 68: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	15, // 69: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	17, // 70: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	19, // 71: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	20, // 72: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	22, // 73: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	22, // 74: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	23, // 75: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	25, // 76: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	26, // 77: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	26, // 78: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	27, // 79: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	29, // 80: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	31, // 81: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	32, // 82: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	34, // 83: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	37, // 84: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	40, // 85: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	40, // 86: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	44, // 87: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	45, // 88: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	47, // 89: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	49, // 90: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	50, // 91: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	51, // 92: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	52, // 93: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	55, // 94: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	58, // 95: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	60, // 96: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 97: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 98: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	86, // 99: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 100: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	87, // 101: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	12, // 102: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	88, // 103: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	69, // 104: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	89, // 105: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	18, // 106: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	71, // 107: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	21, // 108: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	73, // 109: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	84, // 110: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	24, // 111: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	90, // 112: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	76, // 113: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	91, // 114: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	28, // 115: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	30, // 116: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	92, // 117: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	93, // 118: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	36, // 119: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	39, // 120: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	42, // 121: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	43, // 122: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	94, // 123: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	46, // 124: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	48, // 125: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	95, // 126: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	96, // 127: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	53, // 128: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	53, // 129: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	56, // 130: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	59, // 131: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	61, // 132: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	97, // [97:133] is the sub-list for method output_type
-	61, // [61:97] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	86, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	61, // 61: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
+	2,  // 62: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,  // 63: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,  // 64: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,  // 65: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10, // 66: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11, // 67: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	13, // 68: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	14, // 69: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	15, // 70: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	17, // 71: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	19, // 72: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	20, // 73: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	22, // 74: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	22, // 75: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	23, // 76: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	25, // 77: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	26, // 78: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	26, // 79: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	27, // 80: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	29, // 81: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	31, // 82: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	32, // 83: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	34, // 84: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	37, // 85: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	40, // 86: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	40, // 87: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	44, // 88: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	45, // 89: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	47, // 90: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	49, // 91: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	50, // 92: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	51, // 93: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	52, // 94: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	55, // 95: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	58, // 96: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	60, // 97: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 98: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 99: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	87, // 100: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 101: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	88, // 102: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	12, // 103: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	89, // 104: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	70, // 105: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	90, // 106: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	18, // 107: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	72, // 108: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	21, // 109: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	74, // 110: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	85, // 111: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	24, // 112: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	91, // 113: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	77, // 114: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	92, // 115: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	28, // 116: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	30, // 117: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	93, // 118: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	94, // 119: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	36, // 120: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	39, // 121: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	42, // 122: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	43, // 123: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	95, // 124: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	46, // 125: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	48, // 126: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	96, // 127: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	97, // 128: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	53, // 129: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	53, // 130: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	56, // 131: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	59, // 132: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	62, // 133: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	98, // [98:134] is the sub-list for method output_type
+	62, // [62:98] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -4742,7 +4813,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

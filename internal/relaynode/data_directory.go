@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	viewCacheName = "ledger-view-2"
-	runFileName   = "runs.json"
+	viewCacheName     = "ledger-view-2"
+	runFileName       = "runs.json"
+	heartbeatFileName = "heartbeat"
 	// legacyViewCacheName is the cache of the releases without a run file. Such a release writes it when it gets its
 	// routes, so the file shows that the run file may lack runs.
 	legacyViewCacheName = "ledger-view"

@@ -101,9 +101,16 @@ func (v *View) synchronizeClock(ledgerTime protocol.Timestamp) (needsQuery bool)
 // a single round, so it leaves the watch all of maxLag to reconnect. A watch that delivers nothing causes no query by
 // itself, and looks like a stalled ledger until one answers.
 func (v *View) proveLag(ctx context.Context, maxLag time.Duration) bool {
-	if v.Now().Sub(time.UnixMilli(v.GetSnapshot().Status.GetTimeMs())) > maxLag {
+	isRecent := func(snapshot *Snapshot) bool {
+		return v.Now().Sub(time.UnixMilli(snapshot.Status.GetTimeMs())) <= maxLag
+	}
+	if !isRecent(v.GetSnapshot()) {
 		ctx, cancel := context.WithTimeout(ctx, genesis.GetPresenceInterval(v.GetSnapshot().Parameters))
 		defer cancel()
+		go func() { // The query may wait for a silent node that the watch has left.
+			_, _ = v.WaitUntil(ctx, isRecent)
+			cancel()
+		}()
 		v.queryLedgerTime(ctx)
 	}
 	// A restore from a backup lowers the round but not the time, so the rounds alone prove no lag.

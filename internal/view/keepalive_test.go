@@ -1,10 +1,13 @@
 package view
 
 import (
+	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
-	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -13,9 +16,10 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
 func TestRelayWhoseWatchDeliversNothingIsAbsentUntilItResumes(t *testing.T) {
@@ -58,7 +62,7 @@ func TestLedgerOutageProvesNoLag(t *testing.T) {
 	require.False(t, stale.proveLag(t.Context(), time.Hour/2))
 }
 
-// The delay is a timeout, which CPU load can only lengthen.
+// The attempt on the silent node never times out, so the watch must leave it by other means.
 func TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode(t *testing.T) {
 	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3})
 	relay := cluster.AddRelay("127.0.0.1:1", 1_000_000)
@@ -80,24 +84,46 @@ func TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode(t *testing.T) {
 		return isAbsent() && returning.proveLag(t.Context(), genesis.GetPresenceGrace(cluster.Genesis.Parameters))
 	})
 
-	silentAddress := cluster.GetMember(1).ApiAddress
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == silentAddress {
-			<-ctx.Done()
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
-	returning.config.Client = cluster.NewClientWith(client.Config{Key: relay.NodeKey, PreferredNode: 1, Dial: dial})
+	silentKey := client.GenerateKey()
+	certificate, err := transport.NewCertificate(silentKey)
+	require.NoError(t, err)
+	silent := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	silent.EnableHTTP2, silent.TLS = true, transport.NewServerConfig(certificate)
+	silent.StartTLS()
+	t.Cleanup(silent.Close)
+	members := []*apiv1.LedgerMember{{Id: 1, NodeKey: silentKey.Public().Bytes(), ApiAddress: silent.Listener.Addr().String()}, cluster.GetMember(2), cluster.GetMember(3)}
+	returning.config.Client = cluster.NewClientWith(client.Config{Key: relay.NodeKey, Members: members, PreferredNode: 1, AttemptTimeout: time.Hour})
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
-	returnedAt := time.Now()
 	tasks.Go(func() { _ = returning.Run(t.Context()) })
 	cluster.WaitUntil("the relay is present again", func() bool { return !isAbsent() })
+}
 
-	var violation error
-	// The ledger dates a return one presence interval before its report.
-	if delay := time.Since(returnedAt); delay > 2*genesis.GetPresenceInterval(cluster.Genesis.Parameters) {
-		violation = fmt.Errorf("a relay that reached two of three nodes stayed absent for %v", delay)
-	}
-	expectedfailure.Require(t, "silent-api-misdates-stops", violation)
+func TestLedgerRecordsTheDowntimeOfARestartedRelay(t *testing.T) {
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	cluster.Launch()
+	relay, heartbeatPath := cluster.AddRelay("127.0.0.1:1", 1_000_000), filepath.Join(t.TempDir(), "heartbeat")
+	require.NoError(t, os.WriteFile(heartbeatPath, nil, 0o600))
+	require.NoError(t, os.Chtimes(heartbeatPath, time.Time{}, time.Now().Add(-24*time.Hour)))
+	restarted := New(Config{
+		Client: cluster.NewClient(relay.NodeKey), Filter: NewRelayFilter(relay.NodeKey.Public()), HeartbeatPath: heartbeatPath, Logger: slog.New(slog.DiscardHandler),
+	})
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() { _ = restarted.Run(t.Context()) })
+	cluster.WaitUntil("a presence report has the downtime", func() bool {
+		var export bytes.Buffer
+		require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
+		records, err := history.ParseExport(export.Bytes())
+		require.NoError(t, err)
+		for _, record := range records {
+			if downtimes := record.Presence.GetDowntimes(); len(downtimes) > 0 {
+				require.EqualValues(t, relay.ID, downtimes[0].RelayId)
+				require.WithinDuration(t, time.Now().Add(-24*time.Hour), time.UnixMilli(downtimes[0].Period.StartMs), time.Hour)
+				require.WithinDuration(t, time.Now(), time.UnixMilli(downtimes[0].Period.EndMs), time.Hour)
+				return true
+			}
+		}
+		return false
+	})
 }

@@ -9,7 +9,16 @@ Status: open
 **Cause.** A round that is late by less than the grace is observed, and so paid, but `hasGracePassed` counts it as one round. docs/ledger-rules.md states that rule. The checker
 leaves only unobserved time out of the grace.
 
-**Not fixed.** No fix was tried. Counting the delay would take from a running relay the time in which it reconnects. Calling every late round unobserved would make all pay for it depend on the publishers' reports.
+**Rejected options.** Counting the delay would take from a running relay the time in which it reconnects. Calling every late round unobserved would make all pay for it depend on the publishers' reports.
 
-**Test.** `TestStopBeyondTheGraceIsUnpaidDespiteALateRound` in internal/ledger/state, an expected failure. `TestShortRunKeepsEveryPromise` logs a stop that is within the
-check's limit without the delay.
+**Fixed for a relay that dates its stop.** Under rules 3 a relay [reports its downtime](lost-keepalives-lengthen-unpaid-time.md). One beyond the grace costs what it would without the late round. That covers the symptom.
+On real processes, with `T` = 36 s, 60 relays were paused or killed for 9.5 s around a restart or pause of the ledger that lasted under 5 s. Before, 17 had no unpaid time. After, none.
+
+**What remains.** The ledger has no date from a relay that was cut off instead of stopped, that lost its data directory, or that lies. The log is then that of a running relay whose keepalives the
+interruption lost, which must be paid. Such a relay is paid for an interruption that begins before its keepalive is missed, and for an interval and a round after it. It is paid from the start of one that
+ends within two intervals before its return. Both are more than before the fix, when the same log left a running relay unpaid.
+
+A settlement that precedes the return has no date either, and pays a late round at a stop's start, up to an interval before the end of the grace.
+
+**Test.** `TestStopBeyondTheGraceIsUnpaidDespiteALateRound` in internal/ledger/state passes. `TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound` is an expected failure.
+`TestShortRunKeepsEveryPromise` logs a stop with an old disk, or near an epoch's end, that is within the check's limit without the delay.

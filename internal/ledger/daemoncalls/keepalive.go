@@ -29,6 +29,12 @@ func (c Calls) KeepAlive(ctx context.Context) error {
 	return c.failover(ctx, limits, c.sendKeepAlive)
 }
 
+// KeepAliveWithUptime is KeepAlive with a new result of getRelayUptime in each request. It calls that concurrently.
+func (c Calls) KeepAliveWithUptime(ctx context.Context, getRelayUptime func() *apiv1.RelayUptime) error {
+	c.getRelayUptime = getRelayUptime
+	return c.KeepAlive(ctx)
+}
+
 func (c Calls) getAttemptTimeout() time.Duration { return c.presenceInterval * 3 / 2 }
 
 // sendCopies does not wait for the responses. A copy outlives ctx, which the caller of KeepAlive may cancel on its return.
@@ -47,6 +53,9 @@ func (c Calls) sendKeepAlive(ctx context.Context, node apiv1connect.LedgerServic
 	request, sentAt := new(apiv1.KeepAliveRequest), time.Now()
 	if startTime, isKnown := c.nodeStartTimes.Load(node); isKnown {
 		request.SentAtUptimeMs = sentAt.Sub(startTime.(time.Time)).Milliseconds()
+	}
+	if c.getRelayUptime != nil {
+		request.RelayUptime = c.getRelayUptime()
 	}
 	response, err := node.KeepAlive(ctx, request)
 	if err != nil || response.UptimeMs == 0 { // A node of an earlier release sends no uptime.

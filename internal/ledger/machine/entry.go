@@ -64,7 +64,7 @@ func EncodePresence(member protocol.ReplicaID, relayIDs []protocol.RelayID) []by
 }
 
 // EncodeDatedPresence is EncodePresence with the report's date, which may be nil.
-func EncodeDatedPresence(member protocol.ReplicaID, relayIDs []protocol.RelayID, date *apiv1.ReportDate) []byte {
+func EncodeDatedPresence(member protocol.ReplicaID, relayIDs []protocol.RelayID, date *apiv1.ReportDate, downtimes ...*apiv1.ReportedDowntime) []byte {
 	var bitmap []byte
 	for _, id := range relayIDs {
 		if missingCount := int(id/8) + 1 - len(bitmap); missingCount > 0 {
@@ -72,7 +72,7 @@ func EncodeDatedPresence(member protocol.ReplicaID, relayIDs []protocol.RelayID,
 		}
 		bitmap[id/8] |= 1 << (id % 8)
 	}
-	presence := &apiv1.Presence{MemberId: uint64(member), RelayBitmap: bitmap, Date: date}
+	presence := &apiv1.Presence{MemberId: uint64(member), RelayBitmap: bitmap, Date: date, Downtimes: downtimes}
 	return encodeMessage(&apiv1.Entry{Kind: &apiv1.Entry_Presence{Presence: presence}})
 }
 

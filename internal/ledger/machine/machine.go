@@ -124,7 +124,8 @@ func (m *Machine) executeEntry(entry Entry) (state.Outcome, error) {
 	case *apiv1.Entry_RevealRound:
 		return m.revealRound(kind.RevealRound)
 	case *apiv1.Entry_Presence:
-		return m.state.RecordDatedPresence(decodeRelayBitmap(kind.Presence.GetRelayBitmap(), m.state.GetRelayCount()), kind.Presence.GetDate()), nil
+		relayIDs := decodeRelayBitmap(kind.Presence.GetRelayBitmap(), m.state.GetRelayCount())
+		return m.state.RecordDatedPresence(relayIDs, kind.Presence.GetDate(), kind.Presence.GetDowntimes()...), nil
 	case *apiv1.Entry_Keygen:
 		beaconState, err := m.scheme.ApplyKeygen(m.beaconState, kind.Keygen)
 		if err == nil {

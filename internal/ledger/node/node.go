@@ -17,11 +17,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
-	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // Run serves until ctx ends, and then returns nil. It returns an error when the node cannot start, or must stop
@@ -109,9 +107,7 @@ func serve(ctx context.Context, api *service) error {
 	tasks.Go(func() { api.ledger.confirmer.run(ctx, api.replica) })
 	tasks.Go(func() { api.quorum.run(ctx, api.confirmState, newContactReporter(config)) })
 	tasks.Go(func() {
-		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), func(relayIDs []protocol.RelayID, onDone func(error)) {
-			api.replica.Submit(machine.EncodeDatedPresence(api.id, relayIDs, api.getReportDate()), func(_ any, err error) { onDone(err) })
-		})
+		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), api.submitPresence)
 	})
 
 	select {

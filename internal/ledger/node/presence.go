@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -20,14 +21,22 @@ const (
 
 // presenceReport holds the relays that sent this node a keepalive since its last report.
 type presenceReport struct {
-	heardAt map[protocol.RelayID]time.Time
+	heardAt   map[protocol.RelayID]time.Time
+	downtimes map[protocol.RelayID]*apiv1.Period
 	// done is closed once the report is applied, or has failed with err.
 	done chan struct{}
 	err  error
 }
 
 func newPresenceReport() *presenceReport {
-	return &presenceReport{heardAt: map[protocol.RelayID]time.Time{}, done: make(chan struct{})}
+	return &presenceReport{heardAt: map[protocol.RelayID]time.Time{}, downtimes: map[protocol.RelayID]*apiv1.Period{}, done: make(chan struct{})}
+}
+
+func (r *presenceReport) listDowntimes() (downtimes []*apiv1.ReportedDowntime) {
+	for id, period := range r.downtimes {
+		downtimes = append(downtimes, &apiv1.ReportedDowntime{RelayId: uint32(id), Period: period})
+	}
+	return downtimes
 }
 
 func (r *presenceReport) finish(err error) {
@@ -68,10 +77,14 @@ func (p *presenceCollector) acceptDelayed(id protocol.RelayID, interval, grace t
 
 // record notes a keepalive, which a restart or an election can still lose. An overdue relay cannot afford that, so it
 // is reported early, and record returns the outcome of that report: after an error the relay tries another node.
-func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool) error {
+// downtime may be nil.
+func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool, downtime *apiv1.Period) error {
 	p.mutex.Lock()
 	report := p.next
 	report.heardAt[id] = time.Now()
+	if downtime != nil {
+		report.downtimes[id] = downtime
+	}
 	p.mutex.Unlock()
 	if !isOverdue {
 		return nil
@@ -88,8 +101,10 @@ func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isO
 	}
 }
 
+type submitPresenceFunc func(relayIDs []protocol.RelayID, downtimes []*apiv1.ReportedDowntime, onDone func(error))
+
 // run calls submit at least once per interval in which a keepalive arrived. submit must not block.
-func (p *presenceCollector) run(ctx context.Context, interval time.Duration, submit func(relayIDs []protocol.RelayID, onDone func(error))) {
+func (p *presenceCollector) run(ctx context.Context, interval time.Duration, submit submitPresenceFunc) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var urgentTimer <-chan time.Time
@@ -113,7 +128,7 @@ func (p *presenceCollector) run(ctx context.Context, interval time.Duration, sub
 			report.finish(errStaleKeepalive)
 			continue
 		}
-		submit(slices.Collect(maps.Keys(report.heardAt)), report.finish)
+		submit(slices.Collect(maps.Keys(report.heardAt)), report.listDowntimes(), report.finish)
 	}
 }
 

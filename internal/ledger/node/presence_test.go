@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -15,12 +16,12 @@ func TestPausedNodeReportsNoStaleKeepalive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval = 10 * time.Second
 		collector := newPresenceCollector()
-		require.NoError(t, collector.record(t.Context(), 1, false))
+		require.NoError(t, collector.record(t.Context(), 1, false, nil))
 		time.Sleep(6 * interval)
-		require.NoError(t, collector.record(t.Context(), 2, false))
+		require.NoError(t, collector.record(t.Context(), 2, false, nil))
 
 		ctx, cancel := context.WithCancel(t.Context())
-		collector.run(ctx, interval, func(relayIDs []protocol.RelayID, _ func(error)) {
+		collector.run(ctx, interval, func(relayIDs []protocol.RelayID, _ []*apiv1.ReportedDowntime, _ func(error)) {
 			require.Equal(t, []protocol.RelayID{2}, relayIDs)
 			cancel()
 		})

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -43,10 +44,34 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 		response.IsStale = true
 		return response, nil
 	}
-	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || relay.Absent); err != nil {
+	isOverdue = isOverdue || relay.Absent
+	downtime := s.convertRelayUptime(request.RelayUptime, isOverdue)
+	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || downtime != nil, downtime); err != nil {
 		return nil, newError(connect.CodeUnavailable, "node %d could not report relay %d: %w", s.id, relay.Id, err)
 	}
 	return response, nil
+}
+
+func (s *service) submitPresence(relayIDs []protocol.RelayID, downtimes []*apiv1.ReportedDowntime, onDone func(error)) {
+	s.replica.Submit(machine.EncodeDatedPresence(s.id, relayIDs, s.getReportDate(), downtimes...), func(_ any, err error) { onDone(err) })
+}
+
+// convertRelayUptime returns the relay's last stop in the ledger's time, or nil if that cannot affect its pay. While a seal
+// is late, isOverdue can be false after a stop of any length.
+func (s *service) convertRelayUptime(uptime *apiv1.RelayUptime, isOverdue bool) *apiv1.Period {
+	if uptime == nil || !isOverdue && uptime.DowntimeMs <= 0 {
+		return nil
+	}
+	sealTimeMs, date := int64(s.ledger.summary.Load().view.Time), s.getReportDate()
+	if date == nil || !isOverdue && date.MaxTimeMs-sealTimeMs <= 2*s.config.Genesis.Parameters.RoundMs {
+		return nil
+	}
+	nowMs := date.MaxTimeMs
+	if date.MinTimeMs > sealTimeMs { // Then it is extrapolated, and depends on no wall clock.
+		nowMs = date.MinTimeMs
+	}
+	endMs := max(0, nowMs-max(0, uptime.UptimeMs))
+	return &apiv1.Period{StartMs: max(0, endMs-max(0, uptime.DowntimeMs)), EndMs: endMs}
 }
 
 // getReportDate returns the date of a presence report that is made now, or nil under rules that read none.

@@ -83,12 +83,18 @@ func (s *State) hasGracePassed(heardAtMs int64, contactRound uint64) bool {
 
 // decideSilence runs at the keepalive of a present relay. A silence beyond the grace costs what an absence would.
 func (s *State) decideSilence(r *relay, date contactDate) {
-	if s.hasMissedGrace(r) {
+	switch {
+	case s.hasMissedGrace(r):
+		returnedAtMs := s.scheduleReturn(r, date)
+		r.Undecided = s.creditTimeWithin(r, r.Undecided, returnedAtMs, s.header.TimeMs)
 		s.forfeitSilence(r, s.header.TimeMs)
-		r.advanceClock(s.scheduleReturn(r, date))
-	} else {
+		r.advanceClock(returnedAtMs)
+	case date.downtime.GetEndMs()-date.downtime.GetStartMs() > s.getGraceMs():
+		s.forfeitReportedDowntime(r, date)
+	default:
 		s.confirmUndecidedTime(r, s.getKeepaliveDeadlineMs(date.heardAtMs))
 	}
+	s.decideExcusedTime(r, date)
 }
 
 // advanceAllClocks accounts the time up to now. While the ledger has heard from no relay, the wait for a keepalive is

@@ -33,6 +33,8 @@ type payStep struct {
 
 type payRelay struct {
 	stoppedUntilMs, nextKeepaliveMs int64
+	// lastStop is nil for a relay that reports no downtime.
+	lastStop *apiv1.Period
 	// silence holds the steps since the last recorded keepalive.
 	silence []payStep
 	// By stream.
@@ -111,10 +113,11 @@ func (m *faultModel) runStep(durationMs int64, isInterrupted bool) {
 
 // reportKeepalive adds a second node's report of the keepalive to delayedReports, with a delay of up to two graces.
 func (m *faultModel) reportKeepalive(relayID protocol.RelayID) {
-	m.RecordPresence([]protocol.RelayID{relayID})
+	downtime := &apiv1.ReportedDowntime{RelayId: uint32(relayID), Period: m.relays[uint32(relayID)].lastStop.CloneVT()}
+	m.RecordDatedPresence([]protocol.RelayID{relayID}, nil, downtime)
 	if m.delayedReports != nil {
 		date, round := getReportDate(m.Network, 0), m.GetSealedRound()+protocol.Round(m.random.IntN(2*payGraceMs/payRoundMs))
-		m.delayedReports[round] = append(m.delayedReports[round], func() { m.RecordDatedPresence([]protocol.RelayID{relayID}, date) })
+		m.delayedReports[round] = append(m.delayedReports[round], func() { m.RecordDatedPresence([]protocol.RelayID{relayID}, date, downtime) })
 	}
 }
 
@@ -129,6 +132,12 @@ func (m *faultModel) addSteps(startMs, endMs int64, holders map[uint32][]uint32,
 			}
 		}
 		isStopped := relay.stoppedUntilMs > startMs
+		if isStopped && relay.lastStop != nil {
+			if relay.lastStop.EndMs < startMs {
+				relay.lastStop.StartMs = startMs
+			}
+			relay.lastStop.EndMs = endMs
+		}
 		relay.silence = append(relay.silence, payStep{endMs - startMs, values, isStopped, isInterrupted, isObserved})
 		if !isObserved && !isStopped {
 			m.addRecords(relayID, startMs, endMs)
@@ -154,7 +163,7 @@ func (m *faultModel) submitRecords() {
 }
 
 // endSilence adds the silence to the bounds. A stop's downtime lasts until the next recorded keepalive. If an interruption
-// of the ledger precedes the stop in the same silence, it starts there: no ledger can tell the two cases apart.
+// of the ledger precedes the stop in the same silence, it starts there, unless the relay reports its downtime.
 func (r *payRelay) endSilence() {
 	hasStop := slices.ContainsFunc(r.silence, func(step payStep) bool { return step.isStopped })
 	var isDown, isInterrupted bool
@@ -162,7 +171,7 @@ func (r *payRelay) endSilence() {
 	var stoppedMs int64
 	stoppedValues := map[uint32]int64{}
 	for _, step := range r.silence {
-		isDown = isDown || hasStop && (step.isStopped || step.isInterrupted)
+		isDown = isDown || hasStop && (step.isStopped || step.isInterrupted && r.lastStop == nil)
 		isInterrupted = isInterrupted || step.isInterrupted
 		if isDown && step.isObserved {
 			r.downtimeMs += step.durationMs
@@ -266,11 +275,13 @@ func (m *faultModel) checkPay(t *testing.T) {
 	}
 }
 
-func TestPayMatchesTheModelUnderRandomFaults(t *testing.T) { checkFaultModels(t, false) }
+func TestPayMatchesTheModelUnderRandomFaults(t *testing.T) { checkFaultModels(t, false, false) }
 
-func TestPayMatchesTheModelWithDelayedReports(t *testing.T) { checkFaultModels(t, true) }
+func TestPayMatchesTheModelWithDelayedReports(t *testing.T) { checkFaultModels(t, true, false) }
 
-func checkFaultModels(t *testing.T, delaysReports bool) {
+func TestPayMatchesTheModelWithReportedDowntime(t *testing.T) { checkFaultModels(t, true, true) }
+
+func checkFaultModels(t *testing.T, delaysReports, reportsDowntime bool) {
 	for seed := range uint64(paySeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -285,6 +296,9 @@ func checkFaultModels(t *testing.T, delaysReports bool) {
 			m.MustSubmit(sponsor, &apiv1.Transfer{RecipientKey: publisher.Public().Bytes(), Amount: 1 << 30, RecipientChecked: true})
 			for relayID := uint32(1); relayID <= payRelayCount; relayID++ {
 				m.relays[relayID] = &payRelay{minPay: map[uint32]int64{}, maxPay: map[uint32]int64{}}
+				if reportsDowntime {
+					m.relays[relayID].lastStop = new(apiv1.Period)
+				}
 			}
 			m.createStream(payRelayCount)
 			m.Launch()

@@ -19,7 +19,7 @@ func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
 
 // RecordDatedPresence notes that a ledger node heard from each of relayIDs. It ignores unknown and departed relays, and a
 // report that is older than the grace.
-func (s *State) RecordDatedPresence(relayIDs []protocol.RelayID, reported *apiv1.ReportDate) Outcome {
+func (s *State) RecordDatedPresence(relayIDs []protocol.RelayID, reported *apiv1.ReportDate, downtimes ...*apiv1.ReportedDowntime) Outcome {
 	date := s.convertReportDate(reported)
 	if s.hasGracePassed(date.heardAtMs, date.round) {
 		return s.takeOutcome()
@@ -30,11 +30,16 @@ func (s *State) RecordDatedPresence(relayIDs []protocol.RelayID, reported *apiv1
 			heard = append(heard, r)
 		}
 	}
+	periods := make(map[uint32]*apiv1.Period, len(downtimes))
+	for _, downtime := range downtimes {
+		periods[downtime.GetRelayId()] = downtime.GetPeriod()
+	}
 	for r := range iteratePrefetched(heard, prefetchRelays) {
 		if !r.isTracked() || date.heardAtMs < min(r.HeardAtMs, s.header.TimeMs) {
 			continue
 		}
 		s.closeExemptPeriod(r)
+		date := s.addReportedDowntime(r, date, periods[r.Record.Id])
 		if r.Record.Absent {
 			s.markPresent(r, date)
 		} else if s.rules.decidesSilenceOnContact {
@@ -83,7 +88,9 @@ func (s *State) stopTrackingPresence(r *relay) {
 // markPresent ends the unpaid time at the earliest time at which the keepalive can have arrived.
 func (s *State) markPresent(r *relay, date contactDate) {
 	returnedAtMs := s.scheduleReturn(r, date)
+	s.decideExcusedTime(r, date)
 	s.decideAbsentTime(r, returnedAtMs)
+	r.advanceClock(returnedAtMs)
 	s.mutateRelayAt(returnedAtMs, r, func() { r.Record.Absent, r.NeverSeen = false, false })
 	if r.SuspendedWhilePresent && r.Record.OpenCaseId != 0 {
 		s.extendSuspension(r)

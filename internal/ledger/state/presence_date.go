@@ -13,8 +13,10 @@ type contactDate struct {
 	// heardAtMs and round are at most the ledger's time and sealed round.
 	heardAtMs int64
 	round     uint64
-	// minTimeMs is at least heardAtMs, and had passed when the report was made.
+	// minTimeMs had passed when the report was made, and dates a return.
 	minTimeMs int64
+	// downtime is nil unless the date is that of one relay, which has reported its last stop.
+	downtime *apiv1.Period
 }
 
 func (s *State) getCurrentDate() contactDate {
@@ -36,18 +38,7 @@ func (s *State) convertReportDate(reported *apiv1.ReportDate) contactDate {
 
 // confirmUndecidedTime pays the relay's undecided time up to endMs. The rest stays undecided.
 func (s *State) confirmUndecidedTime(r *relay, endMs int64) {
-	var remaining []*statepb.UndecidedTime
-	for _, undecided := range r.Undecided {
-		period := undecided.Period
-		if paidMs := min(endMs, period.EndMs) - period.StartMs; paidMs > 0 {
-			s.creditUndecidedTime(r, undecided.CloneVT(), paidMs)
-			period.StartMs += paidMs
-		}
-		if period.StartMs < period.EndMs {
-			remaining = append(remaining, undecided)
-		}
-	}
-	r.Undecided = remaining
+	r.Undecided = s.creditTimeWithin(r, r.Undecided, 0, endMs)
 }
 
 // scheduleReturn returns the end of an absent relay's unpaid time, limited to the ledger's time. The next seal accounts the rest.
@@ -79,33 +70,8 @@ func (s *State) advanceReturningClocks() {
 	}
 }
 
-// deferAbsentTime runs at an epoch's end, in the round from roundStartMs to roundEndMs. If that round is late, the report of
-// a return in it may follow its seal, so the absent relays' time stays undecided until their return or the next epoch's end.
-func (s *State) deferAbsentTime(roundStartMs, roundEndMs int64) {
-	if !s.rules.datesPresenceReports || s.header.Epoch == 0 {
-		return
-	}
-	isLate := roundEndMs-roundStartMs > 2*s.parameters.RoundMs
-	for _, r := range s.relays {
-		if !r.Record.Absent {
-			continue
-		}
-		s.decideAbsentTime(r, s.header.TimeMs)
-		if isLate && r.isServing() && r.ClockAtMs < s.header.TimeMs {
-			r.advanceClock(roundStartMs - s.getPresenceIntervalMs())
-			s.addUndecidedTime(r, s.header.TimeMs)
-		}
-	}
-}
-
 // decideAbsentTime pays an absent relay's undecided time from returnedAtMs on. The rest is its unpaid time.
 func (s *State) decideAbsentTime(r *relay, returnedAtMs int64) {
-	for _, undecided := range r.Undecided {
-		period := undecided.Period
-		if paidMs := period.EndMs - max(returnedAtMs, period.StartMs); paidMs > 0 {
-			s.creditUndecidedTime(r, undecided, paidMs)
-			period.EndMs -= paidMs
-		}
-	}
+	r.Undecided = s.creditTimeWithin(r, r.Undecided, returnedAtMs, s.header.TimeMs)
 	s.decideUndecidedTime(r, 0, s.header.TimeMs)
 }

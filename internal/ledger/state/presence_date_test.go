@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -88,37 +86,6 @@ func TestReportOlderThanTheGraceEndsNoAbsence(t *testing.T) {
 	require.True(t, network.GetRelay(1).Absent)
 }
 
-func TestReturnDuringALossOfTheMajorityPaysNoEarlierDowntime(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	runOutage(network, time.Minute, 1)
-	// The relay returns 20 s after the last seal, to a node that has been out of contact since then.
-	date := getReportDate(network, 20*time.Second)
-	date.MinTimeMs = int64(network.GetTime())
-	network.RecordDatedPresence([]protocol.RelayID{1}, date)
-	network.SealAndReveal(network.GetTime().Add(20 * time.Second))
-	network.AdvanceEpochs(1)
-	var violation error
-	if unpaidMs, expectedMs := sumUnpaidMs(network, 1), int64(80_000-12_000-10_000); unpaidMs < expectedMs {
-		violation = fmt.Errorf("an outage of 80 s left %d ms unpaid, expected %d", unpaidMs, expectedMs)
-	}
-	expectedfailure.Require(t, "return-in-late-round-is-backdated", violation)
-}
-
-func TestRelayThatStopsJustAfterALedgerOutageIsPaidUntilItsStop(t *testing.T) {
-	const servedTime, stop = 2 * time.Second, time.Minute
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	network.SealAndReveal(network.GetTime().Add(time.Minute))
-	// The first keepalive after the stop takes its whole interval to be reported.
-	runOutage(network, servedTime+stop+10*time.Second, 1)
-	network.ReportPresence()
-	network.AdvanceEpochs(1)
-	var violation error
-	if unpaidMs := sumUnpaidMs(network, 1); unpaidMs > stop.Milliseconds() {
-		violation = fmt.Errorf("a stop of %v left %d ms unpaid", stop, unpaidMs)
-	}
-	expectedfailure.Require(t, "lost-keepalives-lengthen-unpaid-time", violation)
-}
-
 func TestReturnJustBeforeALateRoundIsPaidFromItsReport(t *testing.T) {
 	for _, start := range []time.Duration{time.Minute, epochLength - 88*time.Second} {
 		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
@@ -148,29 +115,4 @@ func TestLateRoundAcrossAnEpochEndPaysNoAbsentRelay(t *testing.T) {
 		require.EqualValues(t, 600-88+12, network.GetRelay(1).TotalPaid)
 		require.NoError(t, network.CheckInvariants())
 	}
-}
-
-func TestReturnJustBeforeALateRoundIsPaidIfItsReportIsLost(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	runOutage(network, time.Minute, 1)
-	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
-	network.AdvanceEpochs(1)
-	var violation error
-	// The first 12 s of the outage are paid.
-	if unpaidMs := sumUnpaidMs(network, 1); unpaidMs > 60_000-12_000 {
-		violation = fmt.Errorf("the unpaid time ends %d ms after the return", unpaidMs-48_000)
-	}
-	expectedfailure.Require(t, "return-before-late-round-is-unpaid", violation)
-}
-
-func TestStopBeyondTheGraceIsUnpaidDespiteALateRound(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
-	runOutage(network, 28*time.Second, 1)
-	network.AdvanceEpochs(1)
-	var violation error
-	if paid := network.GetRelay(1).TotalPaid; paid == 600 {
-		violation = fmt.Errorf("a relay that was stopped for 58 s earned the full %d", paid)
-	}
-	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation)
 }

@@ -50,10 +50,11 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 		}
 		s.recordOverload(int64(epochEnd))
 		s.advanceTime(int64(epochEnd))
-		s.deferAbsentTime(previousTimeMs, int64(now))
+		s.expireInterruptedTime()
 		s.endEpoch(now)
 	}
 	s.header.PendingReturns = nil
+	s.expireInterruptions()
 	s.renewFreeUnits(previousTimeMs)
 	s.expireUnobservedPeriods()
 	s.requests.removeExpired(s.header.TimeMs)

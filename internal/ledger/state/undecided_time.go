@@ -1,6 +1,9 @@
 package state
 
 import (
+	"math"
+	"slices"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 )
@@ -9,9 +12,13 @@ import (
 // of them decides the time after a missed keepalive. That time is recorded with the relay's streams and their prices, and
 // the end of the silence decides all of it by one rule.
 
-// deferUnconfirmedTime advances the clock of a present, serving relay to timeMs.
+// deferUnconfirmedTime advances the clock of a serving relay over the time before timeMs that a keepalive can still decide.
 func (s *State) deferUnconfirmedTime(r *relay, timeMs int64) {
-	if r.Record.Absent || timeMs <= r.ClockAtMs || !r.isServing() && len(r.Undecided) == 0 {
+	if timeMs <= r.ClockAtMs || !r.isServing() && len(r.Undecided) == 0 {
+		return
+	}
+	if r.Record.Absent {
+		s.deferAbsentTime(r, timeMs)
 		return
 	}
 	if s.hasMissedGrace(r) && s.advanceForfeitedClock(r, timeMs) {
@@ -37,12 +44,13 @@ func (s *State) addUndecidedTime(r *relay, timeMs int64) {
 }
 
 // advanceForfeitedClock accounts a silence beyond the grace up to timeMs. A whole grace in which the ledger heard from no
-// relay is unpaid, but nobody's absence. The result is false while it is open whether the ledger is in such a period.
+// relay is unpaid, but nobody's absence. The result is false while it is open whether the ledger is in such a period,
+// or whether the relay has returned during an interruption.
 func (s *State) advanceForfeitedClock(r *relay, timeMs int64) (isDecided bool) {
 	absenceEndMs, contactMs := timeMs, s.header.LastContactAtMs
 	if s.hasGracePassed(contactMs, s.header.LastContactRound) {
 		absenceEndMs = contactMs
-	} else if timeMs > s.getKeepaliveDeadlineMs(contactMs) {
+	} else if timeMs > min(s.getKeepaliveDeadlineMs(contactMs), s.getEarliestReturnMs()) {
 		return false
 	}
 	s.forfeitSilence(r, absenceEndMs)
@@ -57,8 +65,9 @@ func (s *State) excuseDueKeepalives(nowMs int64) {
 	if !s.rules.decidesSilenceOnContact {
 		return
 	}
+	s.addRecentInterruption()
 	for _, r := range s.relays {
-		if r.presence != nil && s.header.TimeMs <= s.getUnpaidStartMs(r) {
+		if r.presence != nil && (s.header.TimeMs <= s.getUnpaidStartMs(r) || s.header.TimeMs <= r.ExcusedUntilMs && !s.hasMissedGrace(r)) {
 			r.ExcusedUntilMs = s.getKeepaliveDeadlineMs(nowMs)
 		}
 	}
@@ -72,8 +81,9 @@ func (s *State) getUnpaidStartMs(r *relay) int64 {
 // forfeitSilence stops the pay of a present relay whose silence has outlasted the grace.
 func (s *State) forfeitSilence(r *relay, absenceEndMs int64) {
 	endMs := min(s.getUnpaidStartMs(r), s.header.TimeMs)
-	s.decideUndecidedTime(r, endMs, absenceEndMs)
 	r.AwaitsContact = false
+	s.deferExcusedTime(r, max(endMs, min(r.ExcusedUntilMs, absenceEndMs)))
+	s.decideUndecidedTime(r, endMs, absenceEndMs)
 	r.advanceClock(endMs)
 	r.AwaitsContact = true
 }
@@ -92,31 +102,56 @@ func (s *State) decideTimeAfterStatusChange(r *relay) {
 // decideUndecidedTime pays the relay's undecided time up to paidEndMs. The rest is its unpaid time up to absenceEndMs, and
 // after that nobody's absence.
 func (s *State) decideUndecidedTime(r *relay, paidEndMs, absenceEndMs int64) {
-	for _, undecided := range r.Undecided {
+	s.forfeitUndecidedTime(r, s.creditTimeWithin(r, r.Undecided, 0, paidEndMs), absenceEndMs)
+	r.Undecided = nil
+}
+
+// forfeitUndecidedTime accounts times as the relay's unpaid time up to absenceEndMs, and after that as nobody's absence.
+func (s *State) forfeitUndecidedTime(r *relay, times []*statepb.UndecidedTime, absenceEndMs int64) {
+	for _, undecided := range times {
 		period := undecided.Period
-		unpaidStartMs := min(max(paidEndMs, period.StartMs), period.EndMs)
-		if unpaidStartMs > period.StartMs {
-			s.creditUndecidedTime(r, undecided, unpaidStartMs-period.StartMs)
-		}
-		if unpaidStartMs == period.EndMs {
-			continue
-		}
-		r.addUnpaidPeriod(unpaidStartMs, period.EndMs)
-		absentMs := max(0, min(absenceEndMs, period.EndMs)-unpaidStartMs)
+		r.addUnpaidPeriod(period.StartMs, period.EndMs)
+		absentMs := max(0, min(absenceEndMs, period.EndMs)-period.StartMs)
 		if undecided.Epoch < s.header.Epoch {
 			r.CarriedUnpaidMs += absentMs
 			continue
 		}
 		r.UnpaidMs += absentMs
-		if skippedMs := period.EndMs - unpaidStartMs - absentMs; skippedMs > 0 {
+		if skippedMs := period.EndMs - period.StartMs - absentMs; skippedMs > 0 {
 			s.ensureEpochPay(r).UnpaidMs += skippedMs
 		}
 	}
-	r.Undecided = nil
 }
 
-// creditUndecidedTime pays paidMs of undecided. Pay for a settled epoch joins that epoch's EpochPay, as a late report's does.
-func (s *State) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime, paidMs int64) {
+// splitUndecidedTime returns the parts of times from startMs up to endMs, and the other parts.
+func splitUndecidedTime(times []*statepb.UndecidedTime, startMs, endMs int64) (inside, outside []*statepb.UndecidedTime) {
+	endMs = max(startMs, endMs)
+	for _, undecided := range times {
+		appendPart := func(parts []*statepb.UndecidedTime, fromMs, untilMs int64) []*statepb.UndecidedTime {
+			if fromMs, untilMs = max(fromMs, undecided.Period.StartMs), min(untilMs, undecided.Period.EndMs); fromMs >= untilMs {
+				return parts
+			}
+			part := undecided.CloneVT()
+			part.Period.StartMs, part.Period.EndMs = fromMs, untilMs
+			return append(parts, part)
+		}
+		inside, outside = appendPart(inside, startMs, endMs), appendPart(appendPart(outside, 0, startMs), endMs, math.MaxInt64)
+	}
+	return inside, outside
+}
+
+// creditTimeWithin pays the parts of times from startMs up to endMs, and returns the other parts.
+func (s *State) creditTimeWithin(r *relay, times []*statepb.UndecidedTime, startMs, endMs int64) []*statepb.UndecidedTime {
+	paid, remaining := splitUndecidedTime(times, startMs, endMs)
+	for _, undecided := range paid {
+		s.creditUndecidedTime(r, undecided)
+	}
+	return remaining
+}
+
+// creditUndecidedTime pays undecided. Pay for a settled epoch joins that epoch's EpochPay, as a late report's does.
+func (s *State) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime) {
+	paidMs := undecided.Period.EndMs - undecided.Period.StartMs
 	isCarried := undecided.Epoch < s.header.Epoch
 	_, lastEpoch := s.getJoinedEpochs(undecided.Epoch)
 	for _, held := range undecided.Streams {
@@ -141,7 +176,8 @@ func (s *State) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime, 
 
 // carryUndecidedTime runs at the end of an epoch. Until the time is paid, it offsets claims as unpaid time does.
 func (s *State) carryUndecidedTime(r *relay) {
-	for _, undecided := range r.Undecided {
+	r.ExcusedTime = s.creditTimeWithin(r, r.ExcusedTime, 0, s.getUnpaidStartMs(r))
+	for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 		if undecided.Epoch == s.header.Epoch {
 			s.ensureEpochPay(r).UnpaidMs += undecided.Period.EndMs - undecided.Period.StartMs
 		}
@@ -152,7 +188,7 @@ func (s *State) carryUndecidedTime(r *relay) {
 func (s *State) findUndecidedStreams() map[uint32]bool {
 	streamIDs := map[uint32]bool{}
 	for _, r := range s.relays {
-		for _, undecided := range r.Undecided {
+		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 			for _, held := range undecided.Streams {
 				streamIDs[held.StreamId] = true
 			}

@@ -141,8 +141,6 @@ type RelayOutage struct {
 	IsPaused bool
 	// StoppedUntil is when a killed or paused process was started or continued. It is 0 for a partition.
 	StoppedUntil time.Duration
-	// excusedUnpaidTime counts as downtime. Only FindOpenBug sets it.
-	excusedUnpaidTime time.Duration
 	// IsOnlyFault is true when the relay had billed subscribers, and no other fault could excuse their receipts.
 	IsOnlyFault bool
 }

@@ -161,7 +161,7 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		}
 		for id := range h.Streams {
 			if settlement.GetUnobservedMs() == 0 { // Only an outage lets a silence within the grace span a whole epoch.
-				undecidedMs[id] = 0
+				undecidedMs[id] = min(undecidedMs[id], h.sumMaxExcusedTime(h.getEpochInterval(settlement)).Milliseconds())
 			}
 			undecidedMs[id] += h.computeUnchargedMs(settlement, id)
 		}

@@ -182,7 +182,7 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 			continuesLater := !isByEpoch
 			for _, outage := range outages {
 				if widened := h.widenByGrace(outage.Interval); widened.overlaps(period) {
-					downtime, continuesLater = downtime+outage.End-outage.Start+outage.excusedUnpaidTime, continuesLater || widened.End > period.End
+					downtime, continuesLater = downtime+outage.End-outage.Start, continuesLater || widened.End > period.End
 				}
 			}
 			for epoch := range deductedTimes { // The deduction for an outage names the last of its joined epochs.
@@ -219,4 +219,17 @@ func (h *History) mayHaveUnheardRelay(period Interval) bool {
 	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
 		return fault.overlaps(period) && (strings.HasPrefix(fault.Kind, "ledger ") || strings.HasPrefix(fault.Kind, "relay "))
 	})
+}
+
+// sumMaxExcusedTime bounds the service before epoch that can still be undecided after it: a grace for each relay that
+// stopped next to a ledger fault, and was down throughout epoch.
+func (h *History) sumMaxExcusedTime(epoch Interval) (sum time.Duration) {
+	for _, outage := range h.RelayOutages {
+		if !outage.IsRunning && h.widenByGrace(outage.Interval).Contains(epoch) && slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+			return strings.HasPrefix(fault.Kind, "ledger ") && fault.overlaps(h.widenByGrace(Interval{outage.Start, outage.Start}))
+		}) {
+			sum += h.getGrace()
+		}
+	}
+	return sum
 }

@@ -58,8 +58,10 @@ type StateHeader struct {
 	LastContactRound uint64 `protobuf:"varint,51,opt,name=last_contact_round,json=lastContactRound,proto3" json:"last_contact_round,omitempty"`
 	// Rules 3. The absent relays that have returned after time_ms.
 	PendingReturns []*PendingReturn `protobuf:"bytes,60,rep,name=pending_returns,json=pendingReturns,proto3" json:"pending_returns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rules 3. Those after which a running relay may still be unreported, oldest first.
+	RecentInterruptions []*Interruption `protobuf:"bytes,61,rep,name=recent_interruptions,json=recentInterruptions,proto3" json:"recent_interruptions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -260,6 +262,66 @@ func (x *StateHeader) GetPendingReturns() []*PendingReturn {
 	return nil
 }
 
+func (x *StateHeader) GetRecentInterruptions() []*Interruption {
+	if x != nil {
+		return x.RecentInterruptions
+	}
+	return nil
+}
+
+// Interruption is a late round or an election, which may have lost keepalives from start_ms on.
+type Interruption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Interruption) Reset() {
+	*x = Interruption{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Interruption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Interruption) ProtoMessage() {}
+
+func (x *Interruption) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
+func (*Interruption) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Interruption) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *Interruption) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // PendingReplacement is the last change of ledger members, while it is a replacement whose new member has approved no key.
 type PendingReplacement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -271,7 +333,7 @@ type PendingReplacement struct {
 
 func (x *PendingReplacement) Reset() {
 	*x = PendingReplacement{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +345,7 @@ func (x *PendingReplacement) String() string {
 func (*PendingReplacement) ProtoMessage() {}
 
 func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +358,7 @@ func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingReplacement.ProtoReflect.Descriptor instead.
 func (*PendingReplacement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PendingReplacement) GetAddedId() uint64 {
@@ -325,7 +387,7 @@ type JoinedEpochs struct {
 
 func (x *JoinedEpochs) Reset() {
 	*x = JoinedEpochs{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +399,7 @@ func (x *JoinedEpochs) String() string {
 func (*JoinedEpochs) ProtoMessage() {}
 
 func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +412,7 @@ func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedEpochs.ProtoReflect.Descriptor instead.
 func (*JoinedEpochs) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JoinedEpochs) GetFirstEpoch() uint64 {
@@ -378,7 +440,7 @@ type UnobservedPeriod struct {
 
 func (x *UnobservedPeriod) Reset() {
 	*x = UnobservedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +452,7 @@ func (x *UnobservedPeriod) String() string {
 func (*UnobservedPeriod) ProtoMessage() {}
 
 func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +465,7 @@ func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnobservedPeriod.ProtoReflect.Descriptor instead.
 func (*UnobservedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UnobservedPeriod) GetPeriod() *v1.Period {
@@ -438,7 +500,7 @@ type PendingDraw struct {
 
 func (x *PendingDraw) Reset() {
 	*x = PendingDraw{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +512,7 @@ func (x *PendingDraw) String() string {
 func (*PendingDraw) ProtoMessage() {}
 
 func (x *PendingDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +525,7 @@ func (x *PendingDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDraw.ProtoReflect.Descriptor instead.
 func (*PendingDraw) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingDraw) GetRound() uint64 {
@@ -518,7 +580,7 @@ type DrawCandidate struct {
 
 func (x *DrawCandidate) Reset() {
 	*x = DrawCandidate{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *DrawCandidate) String() string {
 func (*DrawCandidate) ProtoMessage() {}
 
 func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +605,7 @@ func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawCandidate.ProtoReflect.Descriptor instead.
 func (*DrawCandidate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrawCandidate) GetRelayId() uint32 {
@@ -619,7 +681,7 @@ type DrawStream struct {
 
 func (x *DrawStream) Reset() {
 	*x = DrawStream{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +693,7 @@ func (x *DrawStream) String() string {
 func (*DrawStream) ProtoMessage() {}
 
 func (x *DrawStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +706,7 @@ func (x *DrawStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStream.ProtoReflect.Descriptor instead.
 func (*DrawStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrawStream) GetStreamId() uint32 {
@@ -738,6 +800,8 @@ type RelayState struct {
 	CarriedUnpaidMs int64 `protobuf:"varint,41,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
 	// Rules 3. Set when a delay of the ledger may have lost the next keepalive: the time by which another one is due.
 	ExcusedUntilMs int64 `protobuf:"varint,42,opt,name=excused_until_ms,json=excusedUntilMs,proto3" json:"excused_until_ms,omitempty"`
+	// Rules 3. The part of a silence beyond the grace that precedes excused_until_ms. The relay's return decides it.
+	ExcusedTime []*UndecidedTime `protobuf:"bytes,43,rep,name=excused_time,json=excusedTime,proto3" json:"excused_time,omitempty"`
 	// Rules 3. The keys that ReplaceNodeKey has replaced.
 	RetiredNodeKeys [][]byte `protobuf:"bytes,21,rep,name=retired_node_keys,json=retiredNodeKeys,proto3" json:"retired_node_keys,omitempty"`
 	// Rules 3. True from a join before the launch until the first presence report that names the relay.
@@ -754,7 +818,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +830,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +843,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayState) GetRecord() *v1.Relay {
@@ -936,6 +1000,13 @@ func (x *RelayState) GetExcusedUntilMs() int64 {
 	return 0
 }
 
+func (x *RelayState) GetExcusedTime() []*UndecidedTime {
+	if x != nil {
+		return x.ExcusedTime
+	}
+	return nil
+}
+
 func (x *RelayState) GetRetiredNodeKeys() [][]byte {
 	if x != nil {
 		return x.RetiredNodeKeys
@@ -982,7 +1053,7 @@ type StakeReduction struct {
 
 func (x *StakeReduction) Reset() {
 	*x = StakeReduction{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1065,7 @@ func (x *StakeReduction) String() string {
 func (*StakeReduction) ProtoMessage() {}
 
 func (x *StakeReduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1078,7 @@ func (x *StakeReduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StakeReduction.ProtoReflect.Descriptor instead.
 func (*StakeReduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StakeReduction) GetAmount() uint64 {
@@ -1037,7 +1108,7 @@ type UndecidedTime struct {
 
 func (x *UndecidedTime) Reset() {
 	*x = UndecidedTime{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1120,7 @@ func (x *UndecidedTime) String() string {
 func (*UndecidedTime) ProtoMessage() {}
 
 func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1133,7 @@ func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndecidedTime.ProtoReflect.Descriptor instead.
 func (*UndecidedTime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndecidedTime) GetPeriod() *v1.Period {
@@ -1097,7 +1168,7 @@ type PendingReturn struct {
 
 func (x *PendingReturn) Reset() {
 	*x = PendingReturn{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1180,7 @@ func (x *PendingReturn) String() string {
 func (*PendingReturn) ProtoMessage() {}
 
 func (x *PendingReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1193,7 @@ func (x *PendingReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingReturn.ProtoReflect.Descriptor instead.
 func (*PendingReturn) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingReturn) GetRelayId() uint32 {
@@ -1149,7 +1220,7 @@ type StreamPrice struct {
 
 func (x *StreamPrice) Reset() {
 	*x = StreamPrice{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1232,7 @@ func (x *StreamPrice) String() string {
 func (*StreamPrice) ProtoMessage() {}
 
 func (x *StreamPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1245,7 @@ func (x *StreamPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPrice.ProtoReflect.Descriptor instead.
 func (*StreamPrice) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamPrice) GetStreamId() uint32 {
@@ -1202,7 +1273,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1285,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1298,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -1261,7 +1332,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1344,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1357,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1337,7 +1408,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1420,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1433,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1483,7 +1554,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1566,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1579,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1545,7 +1616,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1628,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1641,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1605,7 +1676,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1688,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1701,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1660,7 +1731,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1743,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1756,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1725,7 +1796,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1808,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1821,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1803,7 +1874,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1886,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1899,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1870,7 +1941,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1953,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1966,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1935,7 +2006,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2018,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2031,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -2152,7 +2223,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2235,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2248,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -2211,7 +2282,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2294,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2307,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -2250,7 +2321,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xd2\b\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xa2\t\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2279,7 +2350,11 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x13pending_replacement\x18\x15 \x01(\v2!.streamjury.v1.PendingReplacementR\x12pendingReplacement\x12+\n" +
 	"\x12last_contact_at_ms\x182 \x01(\x03R\x0flastContactAtMs\x12,\n" +
 	"\x12last_contact_round\x183 \x01(\x04R\x10lastContactRound\x12E\n" +
-	"\x0fpending_returns\x18< \x03(\v2\x1c.streamjury.v1.PendingReturnR\x0ependingReturns\"h\n" +
+	"\x0fpending_returns\x18< \x03(\v2\x1c.streamjury.v1.PendingReturnR\x0ependingReturns\x12N\n" +
+	"\x14recent_interruptions\x18= \x03(\v2\x1b.streamjury.v1.InterruptionR\x13recentInterruptions\"?\n" +
+	"\fInterruption\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"h\n" +
 	"\x12PendingReplacement\x12\x19\n" +
 	"\badded_id\x18\x01 \x01(\x04R\aaddedId\x127\n" +
 	"\breplaced\x18\x02 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\breplaced\"N\n" +
@@ -2319,7 +2394,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xab\t\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xec\t\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2347,7 +2422,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x13shared_outage_at_ms\x18\x13 \x01(\x03R\x10sharedOutageAtMs\x12:\n" +
 	"\tundecided\x18( \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\tundecided\x12*\n" +
 	"\x11carried_unpaid_ms\x18) \x01(\x03R\x0fcarriedUnpaidMs\x12(\n" +
-	"\x10excused_until_ms\x18* \x01(\x03R\x0eexcusedUntilMs\x12*\n" +
+	"\x10excused_until_ms\x18* \x01(\x03R\x0eexcusedUntilMs\x12?\n" +
+	"\fexcused_time\x18+ \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\vexcusedTime\x12*\n" +
 	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\x124\n" +
 	"\x16awaits_first_keepalive\x18\x1e \x01(\bR\x14awaitsFirstKeepalive\x129\n" +
 	"\x19shared_outage_start_round\x18\x1f \x01(\x04R\x16sharedOutageStartRound\x12L\n" +
@@ -2460,95 +2536,98 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
-	(*PendingReplacement)(nil),   // 1: streamjury.v1.PendingReplacement
-	(*JoinedEpochs)(nil),         // 2: streamjury.v1.JoinedEpochs
-	(*UnobservedPeriod)(nil),     // 3: streamjury.v1.UnobservedPeriod
-	(*PendingDraw)(nil),          // 4: streamjury.v1.PendingDraw
-	(*DrawCandidate)(nil),        // 5: streamjury.v1.DrawCandidate
-	(*DrawStream)(nil),           // 6: streamjury.v1.DrawStream
-	(*RelayState)(nil),           // 7: streamjury.v1.RelayState
-	(*StakeReduction)(nil),       // 8: streamjury.v1.StakeReduction
-	(*UndecidedTime)(nil),        // 9: streamjury.v1.UndecidedTime
-	(*PendingReturn)(nil),        // 10: streamjury.v1.PendingReturn
-	(*StreamPrice)(nil),          // 11: streamjury.v1.StreamPrice
-	(*Outage)(nil),               // 12: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 13: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 14: streamjury.v1.StreamState
-	(*Price)(nil),                // 15: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 16: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 17: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 18: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 19: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 20: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 21: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 22: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 23: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 24: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 25: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 26: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 27: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 28: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 29: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 30: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 31: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 32: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 33: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 34: streamjury.v1.Sponsor
-	(*v1.KeyEscrow)(nil),         // 35: streamjury.v1.KeyEscrow
-	(*v1.CourtSnapshot)(nil),     // 36: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 37: streamjury.v1.Movement
+	(*Interruption)(nil),         // 1: streamjury.v1.Interruption
+	(*PendingReplacement)(nil),   // 2: streamjury.v1.PendingReplacement
+	(*JoinedEpochs)(nil),         // 3: streamjury.v1.JoinedEpochs
+	(*UnobservedPeriod)(nil),     // 4: streamjury.v1.UnobservedPeriod
+	(*PendingDraw)(nil),          // 5: streamjury.v1.PendingDraw
+	(*DrawCandidate)(nil),        // 6: streamjury.v1.DrawCandidate
+	(*DrawStream)(nil),           // 7: streamjury.v1.DrawStream
+	(*RelayState)(nil),           // 8: streamjury.v1.RelayState
+	(*StakeReduction)(nil),       // 9: streamjury.v1.StakeReduction
+	(*UndecidedTime)(nil),        // 10: streamjury.v1.UndecidedTime
+	(*PendingReturn)(nil),        // 11: streamjury.v1.PendingReturn
+	(*StreamPrice)(nil),          // 12: streamjury.v1.StreamPrice
+	(*Outage)(nil),               // 13: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 14: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 15: streamjury.v1.StreamState
+	(*Price)(nil),                // 16: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 17: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 18: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 19: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 20: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 21: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 22: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 23: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 24: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 25: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 26: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 27: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 28: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 29: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 30: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 31: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 32: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 33: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 34: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 35: streamjury.v1.Sponsor
+	(*v1.KeyEscrow)(nil),         // 36: streamjury.v1.KeyEscrow
+	(*v1.CourtSnapshot)(nil),     // 37: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 38: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	25, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	26, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	3,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
-	4,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
-	2,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
-	1,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
-	10, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
-	25, // 7: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	27, // 8: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	5,  // 9: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	6,  // 10: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	28, // 11: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	13, // 12: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	12, // 13: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	29, // 14: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	9,  // 15: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	8,  // 16: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
-	27, // 17: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
-	11, // 18: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
-	15, // 19: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
-	30, // 20: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	18, // 21: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	17, // 22: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	31, // 23: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	16, // 24: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	27, // 25: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	15, // 26: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	15, // 27: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	32, // 28: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	23, // 29: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 30: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	33, // 31: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	21, // 32: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	20, // 33: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	34, // 34: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	35, // 35: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	7,  // 36: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	14, // 37: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	19, // 38: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	36, // 39: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	24, // 40: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	37, // 41: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	26, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	27, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	4,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
+	5,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
+	3,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
+	2,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
+	11, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
+	1,  // 7: streamjury.v1.StateHeader.recent_interruptions:type_name -> streamjury.v1.Interruption
+	26, // 8: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	28, // 9: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	6,  // 10: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	7,  // 11: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	29, // 12: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	14, // 13: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	13, // 14: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	30, // 15: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	10, // 16: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	10, // 17: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
+	9,  // 18: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
+	28, // 19: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
+	12, // 20: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
+	16, // 21: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	31, // 22: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	19, // 23: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	18, // 24: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	32, // 25: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	17, // 26: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	28, // 27: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	16, // 28: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	16, // 29: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	33, // 30: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	24, // 31: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 32: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	34, // 33: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	22, // 34: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	21, // 35: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	35, // 36: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	36, // 37: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	8,  // 38: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	15, // 39: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	20, // 40: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	37, // 41: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	25, // 42: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	38, // 43: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2556,7 +2635,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[22].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[23].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2575,7 +2654,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,13 @@ func (m *StateHeader) CloneVT() *StateHeader {
 		}
 		r.PendingReturns = tmpContainer
 	}
+	if rhs := m.RecentInterruptions; rhs != nil {
+		tmpContainer := make([]*Interruption, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RecentInterruptions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -86,6 +93,24 @@ func (m *StateHeader) CloneVT() *StateHeader {
 }
 
 func (m *StateHeader) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Interruption) CloneVT() *Interruption {
+	if m == nil {
+		return (*Interruption)(nil)
+	}
+	r := new(Interruption)
+	r.StartMs = m.StartMs
+	r.Round = m.Round
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Interruption) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -278,6 +303,13 @@ func (m *RelayState) CloneVT() *RelayState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Undecided = tmpContainer
+	}
+	if rhs := m.ExcusedTime; rhs != nil {
+		tmpContainer := make([]*UndecidedTime, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ExcusedTime = tmpContainer
 	}
 	if rhs := m.RetiredNodeKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -931,11 +963,50 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 			}
 		}
 	}
+	if len(this.RecentInterruptions) != len(that.RecentInterruptions) {
+		return false
+	}
+	for i, vx := range this.RecentInterruptions {
+		vy := that.RecentInterruptions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Interruption{}
+			}
+			if q == nil {
+				q = &Interruption{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StateHeader) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StateHeader)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Interruption) EqualVT(that *Interruption) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartMs != that.StartMs {
+		return false
+	}
+	if this.Round != that.Round {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Interruption) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Interruption)
 	if !ok {
 		return false
 	}
@@ -1303,6 +1374,23 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 	}
 	if this.ExcusedUntilMs != that.ExcusedUntilMs {
 		return false
+	}
+	if len(this.ExcusedTime) != len(that.ExcusedTime) {
+		return false
+	}
+	for i, vx := range this.ExcusedTime {
+		vy := that.ExcusedTime[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UndecidedTime{}
+			}
+			if q == nil {
+				q = &UndecidedTime{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2156,6 +2244,20 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecentInterruptions) > 0 {
+		for iNdEx := len(m.RecentInterruptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecentInterruptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if len(m.PendingReturns) > 0 {
 		for iNdEx := len(m.PendingReturns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PendingReturns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2341,6 +2443,49 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Interruption) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Interruption) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Interruption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2748,6 +2893,20 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExcusedTime) > 0 {
+		for iNdEx := len(m.ExcusedTime) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExcusedTime[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if m.ExcusedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcusedUntilMs))
@@ -4283,6 +4442,28 @@ func (m *StateHeader) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.RecentInterruptions) > 0 {
+		for _, e := range m.RecentInterruptions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Interruption) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartMs))
+	}
+	if m.Round != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4544,6 +4725,12 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if m.ExcusedUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcusedUntilMs))
+	}
+	if len(m.ExcusedTime) > 0 {
+		for _, e := range m.ExcusedTime {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5670,6 +5857,129 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentInterruptions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecentInterruptions = append(m.RecentInterruptions, &Interruption{})
+			if err := m.RecentInterruptions[len(m.RecentInterruptions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Interruption) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Interruption: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Interruption: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartMs", wireType)
+			}
+			m.StartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7327,6 +7637,40 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExcusedTime = append(m.ExcusedTime, &UndecidedTime{})
+			if err := m.ExcusedTime[len(m.ExcusedTime)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,121 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+)
+
+// An interruption of the ledger loses keepalives, so their arrival cannot date a stop or a return next to one. Under rules 3
+// that time stays undecided until the relay reports when it was down. The report gains no pay for any other time.
+
+func (s *State) addRecentInterruption() {
+	if recent := s.header.RecentInterruptions; len(recent) == 0 || recent[len(recent)-1].StartMs != s.header.TimeMs {
+		s.header.RecentInterruptions = append(s.header.RecentInterruptions, &statepb.Interruption{StartMs: s.header.TimeMs, Round: s.header.SealedRound})
+	}
+}
+
+// expireInterruptions allows one interval for a keepalive and one for its report. It counts rounds, which leaves out
+// the delay of further interruptions.
+func (s *State) expireInterruptions() {
+	s.header.RecentInterruptions = slices.DeleteFunc(s.header.RecentInterruptions, func(interruption *statepb.Interruption) bool {
+		return s.header.SealedRound-interruption.Round > s.countRounds(2*s.getPresenceIntervalMs())
+	})
+}
+
+// getInterruptionStartMs returns the start of the oldest recent interruption, or math.MaxInt64 if there is none.
+func (s *State) getInterruptionStartMs() int64 {
+	if len(s.header.RecentInterruptions) == 0 {
+		return math.MaxInt64
+	}
+	return s.header.RecentInterruptions[0].StartMs
+}
+
+// getEarliestReturnMs returns the time from which a return during a recent interruption can be paid.
+func (s *State) getEarliestReturnMs() int64 {
+	return s.getInterruptionStartMs() - s.getPresenceIntervalMs()
+}
+
+// addReportedDowntime returns the date of one relay's keepalive in a report. reported may be nil.
+func (s *State) addReportedDowntime(r *relay, date contactDate, reported *apiv1.Period) contactDate {
+	if reported == nil || !s.rules.datesPresenceReports {
+		return date
+	}
+	endMs := max(reported.EndMs, 0)
+	date.downtime = &apiv1.Period{StartMs: min(max(reported.StartMs, 0), endMs), EndMs: endMs}
+	// A start before the last recorded keepalive comes from an outdated disk, or was reported already. It counts as unknown.
+	if reported.StartMs < r.HeardAtMs-2*s.getPresenceIntervalMs() {
+		date.downtime.StartMs = endMs
+	}
+	date.minTimeMs = max(endMs, min(date.minTimeMs, s.getInterruptionStartMs()))
+	return date
+}
+
+// deferAbsentTime leaves the time before timeMs undecided in which an absent relay may have returned without a report.
+func (s *State) deferAbsentTime(r *relay, timeMs int64) {
+	if startMs := s.getEarliestReturnMs(); r.isServing() && startMs < timeMs {
+		r.advanceClock(startMs)
+		s.addUndecidedTime(r, timeMs)
+	}
+}
+
+// deferExcusedTime moves a silence from the missed keepalive up to endMs to r.ExcusedTime.
+func (s *State) deferExcusedTime(r *relay, endMs int64) {
+	startMs := s.getMissedKeepaliveMs(r)
+	if s.header.Epoch == 0 || endMs <= startMs {
+		return
+	}
+	if r.advanceClock(startMs); r.isServing() && r.ClockAtMs < endMs {
+		s.addUndecidedTime(r, endMs)
+	}
+	excused, remaining := splitUndecidedTime(r.Undecided, startMs, endMs)
+	for _, undecided := range excused { // Otherwise a verdict could deduct time that later turns out unpaid.
+		r.addUnpaidPeriod(undecided.Period.StartMs, undecided.Period.EndMs)
+	}
+	r.ExcusedTime, r.Undecided = append(r.ExcusedTime, excused...), remaining
+}
+
+// decideExcusedTime runs at a relay's return, and pays r.ExcusedTime outside its downtime.
+func (s *State) decideExcusedTime(r *relay, date contactDate) {
+	downtime := date.downtime
+	if downtime == nil {
+		downtime = &apiv1.Period{StartMs: s.getUnpaidStartMs(r), EndMs: date.minTimeMs}
+	}
+	s.decideByDowntime(r, r.ExcusedTime, downtime)
+	r.ExcusedTime = nil
+}
+
+// decideByDowntime pays times outside downtime. As at every return, the last interval is paid too, for the error of its date.
+func (s *State) decideByDowntime(r *relay, times []*statepb.UndecidedTime, downtime *apiv1.Period) {
+	times = s.creditTimeWithin(r, times, 0, downtime.StartMs)
+	times = s.creditTimeWithin(r, times, downtime.EndMs-s.getPresenceIntervalMs(), s.header.TimeMs)
+	s.forfeitUndecidedTime(r, times, s.header.TimeMs)
+}
+
+// forfeitReportedDowntime ends a silence that only an interruption kept within the grace, which date.downtime exceeds.
+func (s *State) forfeitReportedDowntime(r *relay, date contactDate) {
+	s.advanceConfirmedClock(r, s.header.TimeMs)
+	s.decideByDowntime(r, r.Undecided, date.downtime)
+	r.Undecided, date.minTimeMs = nil, date.downtime.EndMs
+	if date.downtime.StartMs <= s.getKeepaliveDeadlineMs(s.header.TimeMs) { // A pending return is unpaid from the last seal on.
+		s.scheduleReturn(r, date)
+	}
+}
+
+// expireInterruptedTime runs at an epoch's end. It decides the absent time that no return can reach any more. Excused time
+// waits as long as claims can reach its pay. Like unobserved time without a report, it is then unpaid, but nobody's absence.
+func (s *State) expireInterruptedTime() {
+	for _, r := range s.relays {
+		if r.Record.Absent {
+			expired, remaining := splitUndecidedTime(r.Undecided, 0, s.getEarliestReturnMs())
+			s.forfeitUndecidedTime(r, expired, s.header.TimeMs)
+			r.Undecided = remaining
+		}
+		r.ExcusedTime = slices.DeleteFunc(r.ExcusedTime, func(excused *statepb.UndecidedTime) bool {
+			_, lastEpoch := s.getJoinedEpochs(excused.Epoch)
+			return !s.isDeductible(lastEpoch)
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package view
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/retry"
+)
+
+// heartbeatsPerInterval sets the resolution of a stop's start, as a fraction of the presence interval.
+const heartbeatsPerInterval = 4
+
+// processStop is a time in which the relay's process was paused or did not exist.
+type processStop struct {
+	endedAt time.Time
+	// duration is 0 if it is unknown or acknowledged.
+	duration time.Duration
+}
+
+// uptimeTracker dates a relay's stops by the gaps between its own heartbeats, which no fault of the ledger can lose.
+type uptimeTracker struct {
+	heartbeatPath    string
+	presenceInterval time.Duration
+
+	mutex           sync.Mutex
+	lastHeartbeatAt time.Time
+	// stop is the longest one that no ledger node has acknowledged, or else the last one.
+	stop processStop
+}
+
+func newUptimeTracker(heartbeatPath string, presenceInterval time.Duration) *uptimeTracker {
+	now := time.Now()
+	tracker := &uptimeTracker{heartbeatPath: heartbeatPath, presenceInterval: presenceInterval, lastHeartbeatAt: now, stop: processStop{endedAt: now}}
+	if info, err := os.Stat(heartbeatPath); err == nil {
+		tracker.stop.duration = max(0, now.Sub(info.ModTime())-tracker.getHeartbeatInterval())
+	}
+	return tracker
+}
+
+func (t *uptimeTracker) getHeartbeatInterval() time.Duration {
+	return t.presenceInterval / heartbeatsPerInterval
+}
+
+// run records heartbeats until ctx ends. The file has its own goroutine, so that a stalled disk is no stop.
+func (t *uptimeTracker) run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		for err := ctx.Err(); err == nil && t.heartbeatPath != ""; err = retry.Sleep(ctx, t.getHeartbeatInterval()) {
+			if os.Chtimes(t.heartbeatPath, time.Time{}, time.Now()) != nil {
+				_ = os.WriteFile(t.heartbeatPath, nil, 0o600) // The ledger ignores the date of an outdated file.
+			}
+		}
+	})
+	for retry.Sleep(ctx, t.getHeartbeatInterval()) == nil {
+		t.getLastStop()
+	}
+}
+
+// getLastStop records a heartbeat first, so the result includes a pause that has just ended.
+func (t *uptimeTracker) getLastStop() processStop {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	// The ledger pays the last presenceInterval of any stop.
+	if gap := now.Sub(t.lastHeartbeatAt) - t.getHeartbeatInterval(); gap > max(t.presenceInterval, t.stop.duration) {
+		t.stop = processStop{endedAt: now, duration: gap}
+	}
+	t.lastHeartbeatAt = now
+	return t.stop
+}
+
+func (t *uptimeTracker) getUptime() *apiv1.RelayUptime {
+	stop := t.getLastStop()
+	return &apiv1.RelayUptime{UptimeMs: time.Since(stop.endedAt).Milliseconds(), DowntimeMs: stop.duration.Milliseconds()}
+}
+
+// acknowledgeStop takes a result of getLastStop that preceded a successful keepalive.
+func (t *uptimeTracker) acknowledgeStop(stop processStop) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.stop == stop {
+		t.stop.duration = 0
+	}
+}

@@ -1,0 +1,44 @@
+package view
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUptimeTrackerDatesPausesAndRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "heartbeat")
+	synctest.Test(t, func(t *testing.T) {
+		tracker := newUptimeTracker(path, 4*time.Second)
+		runTracker := func(duration time.Duration) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			tracker.run(ctx)
+		}
+		requireUptime := func(uptimeMs, downtimeMs int64) {
+			t.Helper()
+			uptime := tracker.getUptime()
+			require.Equal(t, []int64{uptimeMs, downtimeMs}, []int64{uptime.UptimeMs, uptime.DowntimeMs})
+		}
+		runTracker(10_500 * time.Millisecond)
+		requireUptime(10_500, 0)
+
+		beforePause := tracker.getLastStop()
+		time.Sleep(31 * time.Second)
+		requireUptime(0, 30_000)
+		tracker.acknowledgeStop(beforePause)
+		time.Sleep(9 * time.Second) // A shorter pause does not replace an unacknowledged one.
+		requireUptime(9000, 30_000)
+		tracker.acknowledgeStop(tracker.getLastStop())
+		requireUptime(9000, 0)
+
+		runTracker(2500 * time.Millisecond)
+		time.Sleep(time.Minute)
+		tracker = newUptimeTracker(path, 4*time.Second)
+		requireUptime(0, 59_500)
+	})
+}
