@@ -39,15 +39,16 @@ func (st *stream) replacePublisherKeyLocked() {
 	st.follower.cancelAll()
 	previousBytes := st.log.GetByteCount()
 	st.log.EvictThrough(st.keyStart)
-	st.server.historyBytes.Add(int64(st.log.GetByteCount() - previousBytes))
+	st.updateByteCountsLocked(previousBytes)
 	st.keyStart = st.log.GetHead()
 	st.log.RecordKeyReplacement()
 }
 
 // discardRevokedLogLocked also closes the feeds, whose cursors may be above every message of the current key.
 func (st *stream) discardRevokedLogLocked() {
-	st.server.historyBytes.Add(-int64(st.log.GetByteCount()))
+	previousBytes := st.log.GetByteCount()
 	st.log, st.keyStart, st.filler.floor = streamlog.Log{}, 0, 0
+	st.updateByteCountsLocked(previousBytes)
 	for _, closed := range st.subscribers {
 		closed.postClose(errRevokedRun)
 	}

@@ -35,11 +35,27 @@ type detachedCursor struct {
 // All shrink with the free memory, so streams that compete for it end with equal shares and never take all of it.
 func (s *Server) getHistoryLimits() (repairBytes, recentBytes, unreadBytes int) {
 	limits := &s.config.Limits
-	freeBytes := limits.TotalHistoryBytes - int(s.historyBytes.Load())
+	freeBytes := limits.TotalHistoryBytes - int(s.committedBytes.Load())
 	shareBytes := freeBytes / repairShareDivisor
 	repairBytes = max(min(limits.StreamHistoryBytes, shareBytes)+shareBytes, minHistoryBytes)
 	recentBytes = max(freeBytes, minHistoryBytes)
 	return repairBytes, recentBytes, max(recentBytes, limits.TotalHistoryBytes/unreadShareDivisor-int(s.unreadBytes.Load()))
+}
+
+// getReclaimableLimit is the limit for unread batches, except that reclaimable ones count as used memory.
+func (s *Server) getReclaimableLimit() int {
+	totalBytes := s.config.Limits.TotalHistoryBytes
+	return max(totalBytes-int(s.historyBytes.Load()), totalBytes/unreadShareDivisor-int(s.unreadBytes.Load()+s.reclaimableBytes.Load()))
+}
+
+// recordBacklogLocked makes the stream's old batches reclaimable for the retention time, instead of evicting them. A cursor
+// shows only what was written to one connection, so a subscriber that is behind may return for any of them.
+func (st *stream) recordBacklogLocked(now time.Time) { st.backlogSeenAt = protocol.NewTimestamp(now) }
+
+func (st *stream) recordBacklog(now time.Time) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	st.recordBacklogLocked(now)
 }
 
 // getLagLimits returns the lags at which a feed starts and stops causing backpressure. Backpressure delays every
@@ -48,7 +64,7 @@ func (st *stream) getLagLimits() (startBytes, stopBytes int64) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	repairBytes, _, unreadBytes := st.server.getHistoryLimits()
-	maxBytes, minBytes := (st.log.GetByteCount()+unreadBytes)/4, backpressureFactor*repairBytes
+	maxBytes, minBytes := (st.log.GetByteCount()-st.reclaimableBytes+unreadBytes)/4, backpressureFactor*repairBytes
 	startBytes = int64(min(max(maxBytes-repairBytes, minBytes), maxBytes))
 	return startBytes, max(startBytes-int64(repairBytes), startBytes/2)
 }
@@ -63,7 +79,10 @@ func (st *stream) detachCursorLocked(sub *subscriber, now time.Time) {
 	if hasExpired {
 		duration = wire.GetRetentionTime(st.server.config.EpochLength)
 	}
-	if !sub.isLive || !hasExpired && sub.cursor >= st.log.GetHead() || len(st.detachedCursors) >= maxDetachedCursors {
+	if !sub.isLive || !hasExpired && sub.cursor >= st.log.GetHead() {
+		return
+	}
+	if st.recordBacklogLocked(now); len(st.detachedCursors) >= maxDetachedCursors {
 		return
 	}
 	if st.detachedCursors == nil {
@@ -96,6 +115,15 @@ func (st *stream) getOldestCursorLocked(now time.Time) (attached, detached proto
 	return attached, detached
 }
 
+// updateByteCountsLocked follows a change to a log that had previousBytes.
+func (st *stream) updateByteCountsLocked(previousBytes int) {
+	addedBytes, addedReclaimableBytes := st.log.GetByteCount()-previousBytes, st.log.GetReclaimableBytes()-st.reclaimableBytes
+	st.server.historyBytes.Add(int64(addedBytes))
+	st.server.reclaimableBytes.Add(int64(addedReclaimableBytes))
+	st.server.committedBytes.Add(int64(addedBytes - addedReclaimableBytes))
+	st.reclaimableBytes += addedReclaimableBytes
+}
+
 func (st *stream) trimLogLocked(now time.Time) {
 	config := &st.server.config
 	attached, detached := st.getOldestCursorLocked(now)
@@ -106,11 +134,14 @@ func (st *stream) trimLogLocked(now time.Time) {
 	}
 	if !st.isRemoved.Load() {
 		retention.MaxBytes, retention.MaxRecentBytes, retention.MaxUnreadBytes = st.server.getHistoryLimits()
+		if st.backlogSeenAt >= retention.OldestReceiveTime {
+			retention.MaxReclaimableBytes = min(st.server.getReclaimableLimit(), retention.MaxUnreadBytes)
+		}
 	}
 	previousBytes := st.log.GetByteCount()
 	st.log.Trim(retention)
 	unreadBytes := st.log.GetBytesAfter(retention.OldestCursor)
-	st.server.historyBytes.Add(int64(st.log.GetByteCount() - previousBytes))
+	st.updateByteCountsLocked(previousBytes)
 	st.server.unreadBytes.Add(int64(unreadBytes - st.unreadBytes))
 	if st.unreadBytes = unreadBytes; attached < st.log.GetFloor() {
 		st.scheduleFanOutsLocked()

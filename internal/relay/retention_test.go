@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 // pastRecentTime exceeds the time for which every batch counts as unread, and is below the retention time.
@@ -92,20 +93,80 @@ func TestBacklogOutlastsItsReadersConnection(t *testing.T) {
 			resumed := f.subscribeAs(0, f.issueTicket(holder.key, 1, testEpochLength), startAfter(base))
 			require.EqualValues(t, base, resumed.ack.GetAfterSequence())
 			resumed.expectFrames(batches...)
-			f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes < 16<<20 })
+			f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes-s.ReclaimableBytes < 16<<20 })
 		})
 	}
 }
 
-func TestBacklogOfADepartedReaderIsEvicted(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
+// smallHistoryBytes retains under 2 MiB of a stream for repairs, and 8 MiB of a backlog.
+const smallHistoryBytes = 16 << 20
+
+// abandonBacklog closes a reader that is 6 MiB behind, and waits until its cursor has expired.
+func (f *fixture) abandonBacklog() (*publisherClient, []wire.Frame) {
 	publisher, subscriber := f.startPublisher(0), f.subscribeWithSmallBuffer(false)
-	publisher.publishMebibytes(40)
+	batches := publisher.publishMebibytes(6)
 	subscriber.Close()
 	f.waitUntil(0, func(s relay.Statistics) bool { return s.SubscriptionCount == 0 })
-	f.advanceClock(pastRecentTime)
-	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes < 24<<20 })
+	f.advanceClockBeside(publisher, pastRecentTime)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes-s.ReclaimableBytes < 2<<20 })
+	return publisher, batches
+}
+
+func TestBacklogOutlastsTheReconnectTimeInFreeMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: smallHistoryBytes}))
+	_, batches := f.abandonBacklog()
+	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
+	f.advanceClock(wire.GetRetentionTime(testEpochLength))
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == 0 && s.ReclaimableBytes == 0 })
+}
+
+func TestBacklogOfADepartedReaderIsEvicted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: smallHistoryBytes}))
+	publisher, _ := f.abandonBacklog()
+	abandoned := f.route.CloneVT()
+	f.route = f.route.CloneVT()
+	f.route.StreamId++
+	f.servers[0].SetRoutes([]*apiv1.StreamRoute{abandoned, f.route})
+	publisher.run = wiretest.Stream{Key: f.publisherKey, Network: testNetwork, Scope: protocol.GetStreamScope(testNetwork, f.route), ID: testStream + 1}.StartFirstRun()
+	subscriber := f.subscribeAt(0, repairOnly)
+	// If the abandoned backlog counted as used memory, the second stream could retain only 5 MiB.
+	batches := publisher.publishMebibytes(6)
+	subscriber.requestRepair(1, base, base+protocol.Sequence(len(batches)))
+	subscriber.expectRepair(1, batches...)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes <= 11<<20+256<<10 })
+}
+
+func TestBatchesThatAReaderDiscardsAfterAKeyChangeAreRetained(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: smallHistoryBytes}))
+	f.updateRoute(func(route *apiv1.StreamRoute) {
+		f.publisherKey = identity.GenerateKey()
+		route.PreviousPublisherKey, route.PublisherKey = route.GetPublisherKey(), f.publisherKey.Public().Bytes()
+	})
+	publisher := f.startPublisher(0)
+	subscriber := f.subscribeAt(0, nil)
+	batches := publisher.publishMebibytes(6)
+	subscriber.expectFrames(batches...)
+	f.advanceClockBeside(publisher, pastRecentTime)
+	publisher.publishAndTrim()
+	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
+}
+
+func TestBatchesBelowTheCursorOfABlockedReaderAreRetained(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: smallHistoryBytes}))
+	publisher, subscriber := f.startPublisher(0), f.subscribeWithSmallBuffer(false)
+	batches := publisher.publishMebibytes(7)
+	subscriber.expectFrames(batches[:len(batches)/3]...)
+	// The expiry of this ticket shows that the relay has checked its connections.
+	expiring := f.subscribeAs(0, f.issueTicket(identity.GenerateKey(), 1, time.Second), repairOnly)
+	f.advanceClock(time.Second)
+	expiring.expectClose(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED)
+	f.advanceClockBeside(publisher, pastRecentTime)
+	publisher.publishAndTrim()
+	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
 }
 
 // Grants have the payload keys of the hours within the retention time.

@@ -180,6 +180,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	st.unassignedAt, st.isClosed = time.Time{}, false
 	if updated.publisherKey != current.publisherKey {
 		st.replacePublisherKeyLocked()
+		st.recordBacklogLocked(now) // Each subscriber discards the new key's batches until its next grant.
 	}
 }
 

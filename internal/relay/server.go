@@ -51,7 +51,10 @@ type Server struct {
 	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
 	// historyBytes is the sum over all streams, and unreadBytes the part of it that is due on some feed.
 	historyBytes, unreadBytes atomic.Int64
-	receivedCount, gapCount   atomic.Uint64
+	// reclaimableBytes is the part of historyBytes that counts as free for all other batches, and committedBytes the rest.
+	// The difference of two counters would be wrong while another stream updates them.
+	reclaimableBytes, committedBytes atomic.Int64
+	receivedCount, gapCount          atomic.Uint64
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex

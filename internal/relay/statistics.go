@@ -66,6 +66,8 @@ type Statistics struct {
 
 	// The remaining fields are current values. SubscriptionCount includes backup links.
 	ConnectionCount, SubscriptionCount, HistoryBytes int
+	// ReclaimableBytes is the part of HistoryBytes that is evicted when other batches need the memory.
+	ReclaimableBytes int
 	// StreamCount and the counts below leave out the streams that are draining.
 	StreamCount int
 	// A stream on which the relay is not current counts as stalled when its publisher's link is silent or its peers are
@@ -78,7 +80,7 @@ type Statistics struct {
 func (s *Server) GetStatistics() Statistics {
 	statistics := Statistics{
 		Counters:    Counters{ReceivedCount: s.receivedCount.Load(), GapCount: s.gapCount.Load()},
-		CloseCounts: make(map[apiv1.CloseCode]uint64), HistoryBytes: int(s.historyBytes.Load()),
+		CloseCounts: make(map[apiv1.CloseCode]uint64), HistoryBytes: int(s.historyBytes.Load()), ReclaimableBytes: int(s.reclaimableBytes.Load()),
 	}
 	for _, sh := range s.shards {
 		sh.Execute(func() {

@@ -43,8 +43,10 @@ type stream struct {
 	laggingCount int
 	// detachedCursors has the subscribers whose live feed has ended, and that may return for its backlog.
 	detachedCursors map[identity.PublicKey]detachedCursor
-	// unreadBytes is this stream's part of Server.unreadBytes.
-	unreadBytes int
+	// unreadBytes and reclaimableBytes are this stream's parts of the Server's counts.
+	unreadBytes, reclaimableBytes int
+	// backlogSeenAt is the last time that a subscriber was known to be behind.
+	backlogSeenAt protocol.Timestamp
 
 	// publisher is the link that last sent a frame of the highest run, at publisherSeenAt, or nil.
 	publisher       *publisherLink
@@ -133,8 +135,8 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 			st.batchCount, st.batchBytes = st.batchCount+1, st.batchBytes+int64(len(frame))
 			st.server.receivedCount.Add(uint64(header.MessageCount))
 		}
-		if addedBytes := st.log.GetByteCount() - previousBytes; addedBytes != 0 {
-			st.server.historyBytes.Add(int64(addedBytes))
+		if st.log.GetByteCount() != previousBytes {
+			st.updateByteCountsLocked(previousBytes)
 			st.trimLogLocked(now)
 		}
 		st.scheduleFanOutsLocked()

@@ -135,6 +135,9 @@ func (sub *subscriber) stop() {
 }
 
 func (sub *subscriber) checkTimeouts(now time.Time) error {
+	if sub.socket.IsBlocked() {
+		sub.stream.recordBacklog(now)
+	}
 	return cmp.Or(sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now))
 }
 

@@ -28,6 +28,8 @@ type history struct {
 	segments []segment
 	// byteCount is the sum of the segments' capacities.
 	byteCount int
+	// The first reclaimableCount segments, of reclaimableBytes in all, stay only for Retention.MaxReclaimableBytes.
+	reclaimableCount, reclaimableBytes int
 	// appendedBytes counts the bytes of every batch ever appended.
 	appendedBytes int64
 }
@@ -142,7 +144,7 @@ func (h *history) insertBatch(header wire.Header, frame wire.Frame, now protocol
 // prepareSegment returns the index of the segment at whose end the batch that starts at first belongs and fits.
 func (h *history) prepareSegment(first protocol.Sequence, hour payloadkey.Hour, frameSize int) int {
 	index := h.searchSegments(first)
-	if index > 0 {
+	if h.unmarkReclaimable(max(index-1, 0)); index > 0 {
 		previous := &h.segments[index-1]
 		followsGap := h.searchGaps(previous.getLastEntry().last) != h.searchGaps(first)
 		if !followsGap && previous.hour == hour && len(previous.frames)+frameSize <= cap(previous.frames) {
@@ -171,29 +173,57 @@ type Retention struct {
 	MaxBytes, MaxRecentBytes, MaxUnreadBytes int
 	OldestCursor                             protocol.Sequence
 	RecentSince, OldestReceiveTime           protocol.Timestamp
+	// The oldest batches in excess of those limits are reclaimable, and do not count toward them. They stay while the whole
+	// history is within MaxReclaimableBytes, which must not exceed MaxUnreadBytes.
+	MaxReclaimableBytes int
+}
+
+// hasPayloadKey reports whether a grant has the payload key of the segment's batches.
+func (r *Retention) hasPayloadKey(retained *segment) bool {
+	return retained.hour >= payloadkey.GetHour(r.OldestReceiveTime.Time())
 }
 
 // Trim evicts the oldest segments that retention does not keep.
 func (h *history) Trim(retention Retention) {
-	for len(h.segments) > 0 && !h.keepsOldestSegment(retention) {
+	h.unmarkReclaimable(h.searchSegments(retention.OldestCursor))
+	for h.reclaimableCount < len(h.segments) && !h.keepsOldestSegment(retention) {
+		h.reclaimableBytes += cap(h.segments[h.reclaimableCount].frames)
+		h.reclaimableCount++
+	}
+	for h.reclaimableCount > 0 && !h.keepsReclaimableSegment(retention) {
 		h.EvictThrough(h.segments[0].getLastEntry().last)
 	}
 }
 
+// unmarkReclaimable leaves at most the first maxCount segments reclaimable.
+func (h *history) unmarkReclaimable(maxCount int) {
+	for h.reclaimableCount > maxCount {
+		h.reclaimableCount--
+		h.reclaimableBytes -= cap(h.segments[h.reclaimableCount].frames)
+	}
+}
+
+// keepsOldestSegment ignores the reclaimable segments.
 func (h *history) keepsOldestSegment(retention Retention) bool {
-	switch oldest := &h.segments[0]; {
+	switch oldest, byteCount := &h.segments[h.reclaimableCount], h.byteCount-h.reclaimableBytes; {
 	case oldest.lastReceivedAt < retention.OldestReceiveTime:
 		return false
 	case oldest.getLastEntry().last > retention.OldestCursor:
-		return h.byteCount <= retention.MaxUnreadBytes
+		return byteCount <= retention.MaxUnreadBytes
 	case oldest.lastReceivedAt >= retention.RecentSince:
-		return h.byteCount <= retention.MaxRecentBytes
-	case oldest.hour < payloadkey.GetHour(retention.OldestReceiveTime.Time()): // No grant has its payload key.
-		return false
+		return byteCount <= retention.MaxRecentBytes
 	default:
-		return h.byteCount <= min(retention.MaxRecentBytes, retention.MaxBytes+h.GetBytesAfter(retention.OldestCursor))
+		return retention.hasPayloadKey(oldest) && byteCount <= min(retention.MaxRecentBytes, retention.MaxBytes+h.GetBytesAfter(retention.OldestCursor))
 	}
 }
+
+func (h *history) keepsReclaimableSegment(retention Retention) bool {
+	oldest := &h.segments[0]
+	return h.byteCount <= retention.MaxReclaimableBytes && oldest.lastReceivedAt >= retention.OldestReceiveTime && retention.hasPayloadKey(oldest)
+}
+
+// GetReclaimableBytes returns the part of GetByteCount that only Retention.MaxReclaimableBytes keeps.
+func (h *history) GetReclaimableBytes() int { return h.reclaimableBytes }
 
 // GetBytesAfter returns the size of the retained batches above cursor.
 func (h *history) GetBytesAfter(cursor protocol.Sequence) int {
@@ -212,7 +242,10 @@ func (h *history) EvictThrough(last protocol.Sequence) {
 		h.evictedGapEnd, h.gaps = h.gaps[count-1].Until, h.gaps[count:]
 	}
 	for len(h.segments) > 0 && h.segments[0].getLastEntry().last <= last {
-		h.byteCount -= cap(h.segments[0].frames)
+		size := cap(h.segments[0].frames)
+		if h.byteCount -= size; h.reclaimableCount > 0 {
+			h.reclaimableCount, h.reclaimableBytes = h.reclaimableCount-1, h.reclaimableBytes-size
+		}
 		h.segments[0] = segment{}
 		h.segments = h.segments[1:]
 	}

@@ -92,9 +92,14 @@ func checkAgainstList(t *rapid.T) {
 		},
 		"trim": func(t *rapid.T) {
 			floor, cursor := log.GetFloor(), rapid.SampledFrom(positions).Draw(t, "cursor")
-			log.Trim(streamlog.Retention{MaxBytes: 30_000, MaxRecentBytes: math.MaxInt, MaxUnreadBytes: math.MaxInt, OldestCursor: cursor, RecentSince: 1})
+			maxReclaimableBytes := rapid.SampledFrom([]int{0, 100_000}).Draw(t, "maxReclaimableBytes")
+			log.Trim(streamlog.Retention{
+				MaxBytes: 30_000, MaxRecentBytes: math.MaxInt, MaxUnreadBytes: math.MaxInt, OldestCursor: cursor, RecentSince: 1, MaxReclaimableBytes: maxReclaimableBytes,
+			})
+			require.True(t, log.GetReclaimableBytes() == 0 || log.GetReclaimableBytes() > 0 && log.GetByteCount() <= maxReclaimableBytes)
+			require.GreaterOrEqual(t, log.GetByteCount()-log.GetReclaimableBytes(), log.GetBytesAfter(cursor))
 			require.LessOrEqual(t, log.GetFloor(), max(floor, cursor))
-			require.True(t, cursor < log.GetHead() || log.GetByteCount() <= 30_000)
+			require.True(t, cursor < log.GetHead() || log.GetByteCount()-log.GetReclaimableBytes() <= 30_000)
 		},
 		"": func(t *rapid.T) {
 			after, until := max(log.GetFloor(), rapid.SampledFrom(positions).Draw(t, "after")), rapid.SampledFrom(positions).Draw(t, "until")
