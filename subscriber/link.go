@@ -2,6 +2,7 @@ package subscriber
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 type link struct {
 	*relaylink.Link
 	relay    RelayID
+	endpoint *apiv1.RelayEndpoint
 	dialedAt time.Time
 	// err explains the link's next fault, unless that is a timeout.
 	err error
@@ -60,7 +62,12 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 }
 
 func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
-	opened := &link{relay: relay, dialedAt: s.getTime()}
+	opened := &link{relay: relay, endpoint: s.grant.findRelay(relay), dialedAt: s.getTime()}
+	if replaced := s.links[relay]; replaced != nil {
+		opened.endpoint = cmp.Or(opened.endpoint, replaced.endpoint)
+		replaced.Close()
+		s.queue.resumed.Broadcast()
+	}
 	// The core closes every link before it ends, and the last event of each ends its handshake.
 	handshake, endHandshake := context.WithCancel(context.Background())
 	// Only the link's goroutine uses these.
@@ -74,7 +81,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
-		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
+		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {

@@ -7,17 +7,29 @@ import (
 )
 
 // A relay that has left the route completes its live feed, and may be the only one that retains the backlog. It is in
-// Subscription.departed, and neither primary nor backup, while that feed is of use.
+// Subscription.departed, and neither primary nor backup, until it has completed that feed or fails to advance the head.
 
-// departRelay keeps the relay's link if that has a feed.
+// departRelay keeps the relay's link if that is live.
 func (s *Subscription) departRelay(relay *relayState) {
-	if !relay.hasFeed() {
+	if relay.link == nil || !relay.link.isLive() {
 		s.closeLink(relay)
 		return
 	}
-	relay.isDeparted, s.departed = true, append(s.departed, relay)
+	relay.isDeparted, relay.mayRedial, s.departed = true, true, append(s.departed, relay)
 	relay.repair.restartTimers(s.now)
 	s.linkCount--
+}
+
+// redialDepartedRelay replaces the relay's link with a feed from the head, which verifies with the current keys.
+func (s *Subscription) redialDepartedRelay(relay *relayState) {
+	if !s.start.isFixed {
+		s.closeDepartedLink(relay)
+		return
+	}
+	mode := Mode{Start: StartAfter, After: s.GetHead()}
+	relay.link, relay.mayRedial = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode}), false
+	relay.repair = repairState{readyAt: s.now, progressAt: s.now}
+	s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
 }
 
 func (s *Subscription) closeDepartedLink(relay *relayState) {
@@ -54,9 +66,14 @@ func (s *Subscription) maintainDeparted() {
 
 func (s *Subscription) handleDepartedEvent(relay *relayState, event LinkEvent) {
 	head := s.GetHead()
-	if s.acceptEvent(relay, event); event.Kind == LinkClosed {
+	relay.link.Step(s.now, event) // Its faults do not count, but the relay may join the route again.
+	switch s.acceptEvent(relay, event); {
+	case event.Kind == LinkClosed && relay.mayRedial && !event.IsUnassigned:
+		s.redialDepartedRelay(relay)
+	case event.Kind == LinkClosed:
 		s.closeDepartedLink(relay)
-	} else if s.GetHead() > head {
+	case s.GetHead() > head:
+		relay.mayRedial = true
 		relay.repair.restartTimers(s.now)
 	}
 }

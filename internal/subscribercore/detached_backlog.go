@@ -2,7 +2,7 @@ package subscribercore
 
 import "slices"
 
-// A relay briefly retains the backlog of a feed whose connection has ended, and only a live feed keeps it longer. So a
+// A relay may evict the backlog of a feed whose connection has ended, and only a live feed prevents that. So a
 // backup that was disconnected in a backlog is asked for a feed, not a repair, once another feed has passed that backlog.
 
 // recordDetachedBacklog takes a link that has failed. It allows one attempt to resume.

@@ -2,6 +2,7 @@ package subscribercore
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -141,6 +142,9 @@ func (r *modelRelay) forwardFrame(header wire.Header) {
 
 func (r *modelRelay) execute(action Action) {
 	m := r.model
+	if isRedial := action.Kind == ActionDial && !slices.Contains(m.route.Relays, r.id); isRedial {
+		r.execute(Action{Kind: ActionClose, Relay: r.id})
+	}
 	if (action.Kind == ActionDial) != (r.connection == nil) {
 		m.t.Fatalf("%+v does not match the state of the link", action)
 	}

@@ -2,8 +2,8 @@ package subscribercore
 
 import "github.com/streamjury/streamjury/internal/wire"
 
-// outdatedFeed marks a link that still verifies with the keys of an earlier Route. It stays open because its buffers, or a
-// relay that has left, may have the only copy of a backlog.
+// outdatedFeed marks a link that still verifies with the keys of an earlier Route. It stays open because its buffers may
+// have the only copy of a backlog, and a relay that has left may refuse a new service key's ticket.
 type outdatedFeed struct {
 	// lastGeneration is that of the latest run at the change of keys, or 0 if the link's keys are current.
 	lastGeneration wire.Generation
@@ -20,7 +20,7 @@ func (s *Subscription) keepOutdatedFeed(relay *relayState, route Route) bool {
 }
 
 // admitLinkEvent corrects the header of an outdated feed's event. If the current keys could judge the event differently, it
-// closes the link without a fault and returns false.
+// closes or replaces the link without a fault and returns false.
 func (s *Subscription) admitLinkEvent(relay *relayState, event *LinkEvent) bool {
 	if relay == nil || relay.link == nil || relay.link.outdated.lastGeneration == 0 {
 		return true
@@ -32,7 +32,7 @@ func (s *Subscription) admitLinkEvent(relay *relayState, event *LinkEvent) bool 
 		header.HasReplacedKey = outdated.hasReplacedKey && header.RunID != 0
 		return true
 	case relay.isDeparted:
-		s.closeDepartedLink(relay)
+		s.redialDepartedRelay(relay)
 	default:
 		s.closeLink(relay)
 	}

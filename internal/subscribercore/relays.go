@@ -34,6 +34,8 @@ type relayState struct {
 	repair         repairState
 	end            relayEnd
 	isDeparted     bool
+	// mayRedial is false from the redial of a departed relay until it advances the head.
+	mayRedial bool
 	// detachedHead is 0, or the position at which the backup's link failed in a backlog.
 	detachedHead protocol.Sequence
 	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its
@@ -86,11 +88,6 @@ func (s *Subscription) setRoute(route Route) {
 	if route.HasNewPublisherKey && s.order.latest.RunID != 0 {
 		s.order.latest.HasReplacedKey = true
 	}
-	for _, relay := range slices.Clone(s.departed) {
-		if route.HasNewKeys && !s.keepOutdatedFeed(relay, route) {
-			s.closeDepartedLink(relay)
-		}
-	}
 	var relays []*relayState
 	var closedFeeds []protocol.RelayID
 	for _, relay := range s.relays {
@@ -98,15 +95,20 @@ func (s *Subscription) setRoute(route Route) {
 			relay.link.config.Timing = route.Timing
 		}
 		switch {
+		case !slices.Contains(route.Relays, relay.id):
+			s.departRelay(relay)
 		case route.HasNewKeys && !s.keepOutdatedFeed(relay, route):
 			if relay.link != nil && relay.link.isLive() {
 				closedFeeds = append(closedFeeds, relay.id)
 			}
 			s.closeLink(relay)
-		case slices.Contains(route.Relays, relay.id):
-			relays = append(relays, relay)
 		default:
-			s.departRelay(relay)
+			relays = append(relays, relay)
+		}
+	}
+	for _, relay := range slices.Clone(s.departed) {
+		if route.HasNewKeys && !s.keepOutdatedFeed(relay, route) {
+			s.redialDepartedRelay(relay)
 		}
 	}
 	for _, id := range route.Relays {
@@ -129,7 +131,7 @@ func (s *Subscription) setRoute(route Route) {
 	if s.loss.policy == nil || primaryID != s.loss.relay {
 		s.startLossRecord(primaryID)
 	}
-	// Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only briefly.
+	// Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only in free memory.
 	for _, relay := range relays {
 		if s.isPaused && slices.Contains(closedFeeds, relay.id) {
 			s.ensureFeed(relay, search{})

@@ -1,18 +1,32 @@
 // A relay that has left the route completes its live feed, and may be the only one that retains the backlog. It is in
-// Core.departed, and neither primary nor backup, while that feed is of use.
+// Core.departed, and neither primary nor backup, until it has completed that feed or fails to advance the head.
 
-import type { RelayId } from "./event.js";
-import { type LinkEvent, LinkEventKind } from "./link_event.js";
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { ActionKind, type RelayId } from "./event.js";
+import { defaultConnectTimeout, Link } from "./link.js";
+import { type LinkEvent, LinkEventKind, type Mode } from "./link_event.js";
 import { acceptEvent } from "./order.js";
 import { closeLink, type LinkedRelay, RelayState } from "./relays.js";
-import { repairTimeout } from "./repair.js";
+import { RepairState, repairTimeout } from "./repair.js";
 import type { Core } from "./state.js";
 
-/** Keeps the relay's link if that has a feed. */
+/** Keeps the relay's link if that is live. */
 export function departRelay(core: Core, relay: RelayState): void {
-  if (!relay.hasLink() || !relay.link.hasFeed) return closeLink(core, relay);
+  if (!relay.hasLink() || !relay.link.isLive) return closeLink(core, relay);
   core.departed.set(relay.id, relay);
+  relay.mayRedial = true;
   relay.repair.restartTimers(core.now);
+}
+
+/** Replaces the relay's link with a feed from the head, which verifies with the current keys. */
+export function redialDepartedRelay(core: Core, relay: RelayState): void {
+  if (!core.start.isFixed) return closeDepartedLink(core, relay);
+  const mode: Mode = { start: Start.AFTER, after: core.head };
+  relay.link = new Link(core.now, core.timing, mode, defaultConnectTimeout);
+  relay.mayRedial = false;
+  relay.repair = new RepairState();
+  relay.repair.restartTimers(core.now);
+  core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
 }
 
 export function closeDepartedLink(core: Core, relay: RelayState): void {
@@ -42,7 +56,13 @@ export function maintainDeparted(core: Core): void {
 
 export function handleDepartedEvent(core: Core, relay: LinkedRelay, event: LinkEvent): void {
   const { head } = core;
+  relay.link.step(core.now, event); // Its faults do not count, but the relay may join the route again.
   acceptEvent(core, relay, event);
-  if (event.kind === LinkEventKind.Closed) closeDepartedLink(core, relay);
-  else if (core.head > head) relay.repair.restartTimers(core.now);
+  if (event.kind === LinkEventKind.Closed) {
+    if (relay.mayRedial && !event.isUnassigned) redialDepartedRelay(core, relay);
+    else closeDepartedLink(core, relay);
+  } else if (core.head > head) {
+    relay.mayRedial = true;
+    relay.repair.restartTimers(core.now);
+  }
 }

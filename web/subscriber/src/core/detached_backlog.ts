@@ -1,4 +1,4 @@
-// A relay briefly retains the backlog of a feed whose connection has ended, and only a live feed keeps it longer. So a
+// A relay may evict the backlog of a feed whose connection has ended, and only a live feed prevents that. So a
 // backup that was disconnected in a backlog is asked for a feed, not a repair, once another feed has passed that backlog.
 import { holdsBacklog } from "./feeds.js";
 import type { LinkedRelay, RelayState } from "./relays.js";

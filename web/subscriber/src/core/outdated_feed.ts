@@ -1,8 +1,8 @@
-// An outdated feed still verifies with the keys of an earlier route. It stays open because its buffers, or a relay that has
-// left, may have the only copy of a backlog.
+// An outdated feed still verifies with the keys of an earlier route. It stays open because its buffers may have the only copy
+// of a backlog, and a relay that has left may refuse a new service key's ticket.
 
 import { getGeneration } from "../wire/sequence.js";
-import { closeDepartedLink } from "./departure.js";
+import { redialDepartedRelay } from "./departure.js";
 import type { Route } from "./event.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { closeLink, type RelayState } from "./relays.js";
@@ -23,7 +23,7 @@ export function keepOutdatedFeed(core: Core, { id, link }: RelayState, route: Ro
 }
 
 /**
- * Corrects the header of an outdated feed's event. If the current keys could judge the event differently, it closes the link
+ * Corrects the header of an outdated feed's event. If the current keys could judge the event differently, it closes or replaces the link
  * without a fault and returns undefined.
  */
 export function admitLinkEvent(core: Core, relay: RelayState | undefined, event: LinkEvent): LinkEvent | undefined {
@@ -35,7 +35,7 @@ export function admitLinkEvent(core: Core, relay: RelayState | undefined, event:
       return { ...event, header: { ...event.header, hasReplacedKey: outdated.hasReplacedKey } };
     }
   }
-  if (core.departed.has(relay.id)) closeDepartedLink(core, relay);
+  if (core.departed.has(relay.id)) redialDepartedRelay(core, relay);
   else closeLink(core, relay);
   return undefined;
 }

@@ -2,7 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
-import { closeDepartedLink, departRelay, takeRelay } from "./departure.js";
+import { departRelay, redialDepartedRelay, takeRelay } from "./departure.js";
 import { recordDetachedBacklog } from "./detached_backlog.js";
 import { RelayEnd, startDrain } from "./end.js";
 import { ActionKind, type RelayId, type Route } from "./event.js";
@@ -35,8 +35,10 @@ export class RelayState {
   neededAt = distantPast;
   /** The number of recent clean periods. */
   idleCloseCount = 0;
-  readonly repair = new RepairState();
+  repair = new RepairState();
   end = new RelayEnd();
+  /** False from the redial of a departed relay until it advances the head. */
+  mayRedial = false;
   /** The position at which the backup's link failed in a backlog. */
   detachedHead: Sequence | undefined;
   /** The relay has acknowledged the subscription with no head proof or a restored one, before its start. */
@@ -60,18 +62,18 @@ export type LinkedRelay = RelayState & { link: Link };
 /** Keeps the links and the order of the relays that remain. */
 export function setRoute(core: Core, route: Route): void {
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
-  for (const relay of core.departed.values()) {
-    if (route.hasNewKeys && !keepOutdatedFeed(core, relay, route)) closeDepartedLink(core, relay);
-  }
   const relays: RelayState[] = [];
   const closedFeeds: RelayId[] = [];
   for (const relay of core.relays) {
     if (relay.link) relay.link.timing = route.timing;
-    if (route.hasNewKeys && !keepOutdatedFeed(core, relay, route)) {
+    if (!route.relays.includes(relay.id)) departRelay(core, relay);
+    else if (route.hasNewKeys && !keepOutdatedFeed(core, relay, route)) {
       if (relay.link?.isLive) closedFeeds.push(relay.id);
       closeLink(core, relay);
-    } else if (route.relays.includes(relay.id)) relays.push(relay);
-    else departRelay(core, relay);
+    } else relays.push(relay);
+  }
+  for (const relay of core.departed.values()) {
+    if (route.hasNewKeys && !keepOutdatedFeed(core, relay, route)) redialDepartedRelay(core, relay);
   }
   for (const id of route.relays) {
     if (!relays.some((relay) => relay.id === id)) relays.push(takeRelay(core, id));
@@ -82,7 +84,7 @@ export function setRoute(core: Core, route: Route): void {
   core.route = route;
   if (route.isFinal) startDrain(core);
   if (core.loss.relay === 0 || primaryId !== core.loss.relay) startLossRecord(core, primaryId);
-  // Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only briefly.
+  // Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only in free memory.
   for (const relay of core.relays) {
     if (core.isPaused && closedFeeds.includes(relay.id)) ensureFeed(core, relay);
   }

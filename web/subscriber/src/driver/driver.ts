@@ -212,8 +212,10 @@ export class Driver {
 
   private openLink(relayId: RelayId, mode: Mode): void {
     const { grant } = this.keeper.credentials;
+    const replaced = this.links.get(relayId);
+    replaced?.close();
     const link: RelayLink = new RelayLink({
-      relay: grant.route.relays.find((relay) => relay.relayId === relayId)!,
+      relay: grant.route.relays.find((relay) => relay.relayId === relayId) ?? replaced!.config.relay,
       grant,
       ticket: this.keeper.getTicket(relayId),
       key: this.key,

@@ -55,7 +55,7 @@ export class RelayLink {
   /** Resolves once every event so far has been handled. */
   private emitted = Promise.resolve();
 
-  constructor(private readonly config: RelayLinkConfig) {
+  constructor(readonly config: RelayLinkConfig) {
     this.readConnection().catch((cause) => this.emitEvents(this.describeFailure(convertToError(cause))));
   }
 
