@@ -124,8 +124,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
-- [A key change loses the backlog that a backup sends over a slow link](bugs/key-change-drops-backup-backlog.md)
-- [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
@@ -135,7 +133,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
@@ -144,7 +141,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
-- [A slow reader discards a new publisher key's backlog while the issuer is down](bugs/unknown-key-drains-backlog.md)
 - [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
@@ -271,8 +267,10 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A new key is not learned from a login provider that takes over 5 s](bugs/jwks-slow-provider.md)
 - [A JWKS response has no size limit](bugs/jwks-unbounded-response.md)
 - [A slow reader loses its backlog when a key is replaced](bugs/key-change-drops-backlog.md)
+- [A key change loses the backlog that a backup sends over a slow link](bugs/key-change-drops-backup-backlog.md)
 - [A key change loses the batches in a slow reader's socket buffers](bugs/key-change-drops-batches-in-flight.md)
 - [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
+- [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
 - [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
 - [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)
 - [A short ledger pause lets a dead relay be paid for most of two graces](bugs/late-round-pays-dead-relay.md)
@@ -364,6 +362,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
 - [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
 - [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
+- [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
 - [A publisher's restart soon after a burst makes a relay pay for loss within its 1%](bugs/restart-after-burst-burns-allowed-loss.md)
 - [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
 - [After one relay's restart, `--latest` starts with an outdated message](bugs/restarted-relay-gives-outdated-latest.md)
@@ -461,6 +460,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The documented undo of a replacement removes the healthy old member](bugs/undo-replace-drops-member.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
 - [A stream outside any group hides every subtotal and the grand total](bugs/ungrouped-stream-hides-sums.md)
+- [A slow reader discards a new publisher key's backlog while the issuer is down](bugs/unknown-key-drains-backlog.md)
 - [`case list --relay` and `stream list --relay` succeed for an unknown relay](bugs/unknown-relay-filter-succeeds.md)
 - [After a ledger outage, a running relay lost pay if an epoch ended before its first keepalive](bugs/unpaid-after-ledger-outage.md)
 - [`unpaid_ms` omits time that is lost just before a ledger outage](bugs/unpaid-time-omits-silence-before-outage.md)

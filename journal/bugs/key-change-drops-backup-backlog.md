@@ -1,6 +1,6 @@
 # A key change loses the backlog that a backup sends over a slow link
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -12,4 +12,4 @@ Status: open
 **Cause.** By reading: the subscription is not paused, so `setRoute` (internal/subscribercore/relays.go) closes every link and discards each relay's state. Unlike
 [a reset](backup-reset-drops-backlog.md), that records no `detachedHead`. Nothing then asks that backup for a live feed from the head, and it evicts the backlog.
 
-**Test.** test/reproductions/clients/key-change-drops-backup-backlog.sh.
+**Fix, cost and tests.** Those of [reset-drops-backlog](reset-drops-backlog.md). The backup retains the backlog without a feed, so a later feed or repair gets it.

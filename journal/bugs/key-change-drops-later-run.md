@@ -1,6 +1,6 @@
 # A key change loses the later runs in the backlog of a relay that has left
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -13,4 +13,10 @@ replaced. It gets 3,152 of 6,000 confirmed lines, and a gap from the end of the 
 the change. `admitLinkEvent` (internal/subscribercore/outdated_feed.go) closes it at the second run's first frame, and nothing dials a relay that has left. Nothing
 was lost with 15 s and a ticket's renewal between the two changes, probably because the new primary had shown the second run.
 
-**Test.** test/reproductions/clients/key-change-drops-later-run.sh.
+**Fix.** When the link to a relay that has left ends before that relay has completed its feed, both subscribers dial it again from the head, under the current
+keys (`redialDepartedRelay` in internal/subscribercore/departure.go). That also covers a reset, a second change of keys, a change in the same grant as the departure, and a
+slow page that closes its socket. A relay that leaves during a dial keeps its link too.
+
+**Cost.** One dial of a relay that has stopped. It is repeated only after it has advanced the head, and a frozen relay delays a gap by 5 s.
+
+**Test.** `TestDepartedRelayScenarios` in internal/subscribercore, whose vectors the browser subscriber replays.

@@ -1,6 +1,6 @@
 # One TCP reset costs a slow reader its backlog
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -13,8 +13,20 @@ confirmed lines, and a gap. Without the reset it gets all. The second release lo
 already arrived. The relay keeps the cursor only for `getReconnectTime` (internal/relay/retention.go), which assumes a subscriber that reads its socket.
 The fix for [backlog-lost-with-connection](backlog-lost-with-connection.md) therefore misses this reader.
 
-**Possible fixes** (read, neither tried). The relay could keep the cursor for the retention time. But a subscriber that leaves with unread data also resets its
-connection, and `TestBacklogOfADepartedReaderIsEvicted` requires that this frees the history, so it would have to announce its departure. Or a paused Go
-subscriber could poll its socket's state and reopen the feed at once. It must still deliver the batches that the old socket has received.
+This and many earlier losses of a backlog share a cause. A relay took a cursor for what the subscriber still needs, but a cursor shows only what was written
+to one connection. Each way to lose, close or discard that connection let the relay evict the backlog, although it had the memory.
 
-**Test.** test/reproductions/clients/reset-drops-backlog.sh.
+**Fix.** For the retention time after a subscriber was behind, the relay evicts that stream's batches only when it needs the memory (`recordBacklogLocked` in
+internal/relay/retention.go). A blocked socket, a feed that ends below the head, an expired ticket and a new publisher key show that. The batches that it would have
+evicted are *reclaimable*: they have the limit of unread batches, but count as free memory for all others. So no batch is evicted sooner than before, and older
+subscribers and pages gain too.
+
+**Rejected** (by reading). Keeping the cursor for the retention time lets a subscriber that has left take the memory of those that stay. Polling the socket in a paused
+subscriber fixes only this case. Making every stream's old batches reclaimable leaves a slow reader's stream no more than any other busy one.
+
+**Cost.** A relay uses more of `history_mib`, and can exceed it by what arrives in the 250 ms until a stream's next check. A reader that is always slower than
+the stream resumes at the oldest batch, and so gets more and shorter gaps. A backlog without a feed is still lost when other streams need the memory.
+
+**Tests.** `TestBacklogOutlastsTheReconnectTimeInFreeMemory` and `TestBatchesBelowTheCursorOfABlockedReaderAreRetained` in internal/relay.
+`TestBacklogOfADepartedReaderIsEvicted` required an eviction that nothing needed. It now requires that the backlog stops counting at the same time, that another
+stream gets the memory, and that the backlog is then evicted. `TestBacklogOutlastsItsReadersConnection` leaves reclaimable batches out of its last bound.

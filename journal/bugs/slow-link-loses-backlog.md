@@ -15,3 +15,7 @@ from being asked, so a slow relay holds nothing back.
 **Cost:** None known.
 
 **Test:** `slow_link_keeps_its_backlog` of `TestBacklogScenarios` in internal/subscribercore.
+
+**A suspected regression:** the finder's control run, with a slow reading program, later timed out twice on a loaded machine. That program sleeps 5 ms after
+each line, and has 145 s for 18,000. On a core shared with 16 busy loops it read 100 lines a second, while the subscriber kept its pipe full. With a longer
+timeout it got every line, and no gap.

@@ -1,6 +1,6 @@
 # A slow reader discards a new publisher key's backlog while the issuer is down
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -12,4 +12,7 @@ lines, and a gap. With a running issuer, or with one key, it gets all. The secon
 **Cause.** By reading: until the next grant the new key's frames are invalid. They fill no queue, so `readEvents` (internal/relaylink) discards the whole backlog at
 the speed of the link. The relay's cursor reaches the head, and it evicts those batches. The batch limits of a new subscription's first tickets hide the fault.
 
-**Test.** test/reproductions/clients/unknown-key-drains-backlog.sh.
+**Fix and cost.** Those of [reset-drops-backlog](reset-drops-backlog.md). A new publisher key counts as a subscriber that is behind, so this also covers a
+fast reader whose issuer is slow or down. The subscriber receives the discarded batches twice.
+
+**Test.** `TestBatchesThatAReaderDiscardsAfterAKeyChangeAreRetained` in internal/relay.
