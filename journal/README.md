@@ -118,7 +118,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [With a deadline of 500 ms or less, a publisher's first burst can cost a relay some pay](bugs/first-burst-costs-pay.md)
 - [A refusing relay loses its pay but keeps its streams if a fifth or more of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -217,6 +216,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A leader whose clock is ahead seals too few rounds](bugs/fast-leader-lengthens-rounds.md)
 - [Peers never flag a dropper of a stream with 1,000 messages/s](bugs/fast-stream-escapes-peer-audit.md)
 - [With few subscribers a 20% dropper is hardly sampled](bugs/few-subscribers-dropper-unsampled.md)
+- [With a deadline of 500 ms or less, a publisher's first burst can cost a relay some pay](bugs/first-burst-costs-pay.md)
 - [With the first nameserver down, a command never reaches the ledger](bugs/first-nameserver-down.md)
 - [A subscription with no message yet loses a whole confirmed run without a gap](bugs/first-run-silent-loss.md)
 - [A flagger lost money although a sentinel also accused](bugs/flagger-pays-despite-sentinel.md)

@@ -47,7 +47,7 @@ type Server struct {
 	workerMutex sync.Mutex
 
 	followLimiter, fillLimiter, replayLimiter *rate.Limiter
-	exchangeLimiter                           *rate.Limiter
+	exchangeLimiter, ringLimiter              *rate.Limiter
 	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
 	// historyBytes is the sum over all streams, and unreadBytes the part of it that is due on some feed.
 	historyBytes, unreadBytes atomic.Int64
@@ -79,6 +79,7 @@ func Start(config Config) (*Server, error) {
 		config:        config,
 		nodeKey:       config.Key.Public(),
 		lossReports:   make(chan LossReport, maxQueuedLossReports),
+		ringLimiter:   rate.NewLimiter(followRate, 4*followRate),
 		followLimiter: rate.NewLimiter(followRate, 4*followRate),
 		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
 		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),

@@ -60,6 +60,7 @@ type stream struct {
 	filler     fillerState
 	branches   branchSet
 	exchange   exchangeState
+	ringPeers  map[uint32]*ringPeer
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
 	// isWitness is StreamAck.witness.
@@ -84,7 +85,7 @@ type stream struct {
 func newStream(server *Server, assigned *route) *stream {
 	st := &stream{
 		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
-		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[fetchID]*fetch),
+		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[fetchID]*fetch), ringPeers: make(map[uint32]*ringPeer),
 	}
 	st.follower.peerIndex = rand.IntN(math.MaxInt32)
 	st.route.Store(assigned)
@@ -222,6 +223,7 @@ func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.trimLogLocked(now)
 	st.updateStatusLocked(now)
 	st.checkFollowerLocked(now)
+	st.checkPeerRingLocked(now)
 	st.checkFillerLocked(now)
 	return !st.exchange.isRunning && st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
 }
