@@ -25,8 +25,13 @@ type client struct {
 
 func (f *fixture) newClient(connection *relayclient.Connection) *client {
 	f.Cleanup(connection.Close)
-	connection.SetReadDeadline(time.Now().Add(testTimeout))
 	return &client{Connection: connection, f: f}
+}
+
+// ReadFrame applies testTimeout to each frame. One deadline for the connection would require a minimum throughput.
+func (c *client) ReadFrame() (wire.Frame, error) {
+	c.SetReadDeadline(time.Now().Add(testTimeout))
+	return c.Connection.ReadFrame()
 }
 
 func (c *client) sendControl(frameType wire.FrameType, body wire.Control) {
