@@ -83,6 +83,7 @@ scenarios: build
 
 # Runs the scripts of open bugs as expected failures. Needs root, iproute2, nftables, jq and python3. BUGS selects scripts.
 known-bugs: build
+	cd web/subscriber && npm ci && npm run build
 	@test/reproductions/run $(BUGS)
 
 # Real processes under faults; see docs/robustness.md. ROBUSTNESS_FLAGS passes options, such as --seed 7 --faults 400.

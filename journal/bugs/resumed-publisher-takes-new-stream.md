@@ -1,0 +1,17 @@
+# A replaced publisher that resumes takes the newer streams from its standby
+
+Status: open
+
+**Found by.** An independent test of the clients.
+
+**Promise.** A stream belongs to the publisher that started last (docs/publisher.md, Restarts and standbys).
+
+**Symptom.** A program calls `publisher.Open` without `StreamNames`, and is then paused or cut off. A standby starts 10 s later. The sponsor creates a stream,
+on which the standby has a message confirmed. When the first program resumes, it gets `ErrSuperseded` for the old stream, but takes over the new one without
+a call of `Publish`. The standby gets `ErrSuperseded` for that one. If each program exits on that error, no publisher remains. A pause and a partition both
+show it, and the second release has it too. If the stream exists before the pause, the standby keeps it.
+
+**Cause.** After the ledger's first answer, `applyRoutes` (publisher/routes.go) dates a new stream by the time at which the publisher learns of it, and not by `Open`.
+The publisher that learns last therefore counts as the one that started last.
+
+**Test.** test/reproductions/clients/resumed-publisher-takes-new-stream.sh.
