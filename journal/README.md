@@ -118,6 +118,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
+- [`relay earnings` gives no reason for an epoch that ends in a relay's silence](bugs/earnings-omit-undecided-time.md)
+- [A payment that is repeated with an empty `--request-key` is applied twice](bugs/empty-request-key-pays-twice.md)
 - [A refusing relay loses its pay but keeps its streams if a fifth or more of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -130,6 +132,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
+- [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)

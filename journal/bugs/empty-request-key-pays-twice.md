@@ -1,0 +1,12 @@
+# A payment that is repeated with an empty `--request-key` is applied twice
+
+Status: open
+
+**Found by.** An independent test of the commands and books.
+
+**Symptom.** `account transfer --request-key "$KEY"` with an unset variable exited with 0 and no warning, and each repeat paid again.
+
+**Cause.** `submitOnce` (internal/cli/request_key.go) cannot tell an empty key from an absent flag, and generates a new key for each call.
+`stream top-up`, `relay add-stake` and `relay reduce-stake` use it too.
+
+**Test.** [empty-request-key-pays-twice.sh](../../test/reproductions/tools/empty-request-key-pays-twice.sh).
