@@ -128,7 +128,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
@@ -314,6 +313,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A new subscriber gets messages from before its start as if they were new](bugs/new-subscriber-replays-old-messages.md)
 - [`GetNodeStatus` of a closed client does not return `ErrClosed`](bugs/node-status-after-close.md)
 - [A column of notes absorbs the thousands of an unquoted amount](bugs/notes-column-absorbs-digit-group.md)
+- [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [A wiped node of the second release stopped after it loaded an upgraded peer's snapshot](bugs/old-node-diverges-after-snapshot.md)
 - [A rollback after `activate-rules` undid it silently, and then stopped the ledger](bugs/old-release-reruns-activated-log.md)
 - [A subscriber's old loss report suppresses its new ones](bugs/old-reports-mute-subscribers.md)

@@ -1063,7 +1063,7 @@ type StreamAck struct {
 	// the stream's declared rate. It goes on sending those that it has accepted, and the relay goes on reading.
 	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
 	// True when, since the stream was new or the relay last took a frame from a publisher, it has forgotten nothing and
-	// neither it nor a peer has left the stream. A restart after a RunEnd forgets nothing, because the relay stores it. A
+	// neither it nor a peer has left the stream. A restart after a RunEnd forgets nothing, unless may_have_forgotten. A
 	// head_proof from a peer or subscriber does not show that no later run was forgotten.
 	Witness bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The relay's view of the route, without vacant positions. Both are set with head_proof, and after the route has changed.
@@ -1072,9 +1072,12 @@ type StreamAck struct {
 	RelayIds     []uint32 `protobuf:"varint,10,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
 	// Up to fork_end the relay may lack messages without a gap, because it has taken another run's instead. Above both
 	// fork_end and gap_end it has every predecessor of its latest frame. A relay of the second release does not set it.
-	ForkEnd       *uint64 `protobuf:"varint,11,opt,name=fork_end,json=forkEnd,proto3,oneof" json:"fork_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForkEnd *uint64 `protobuf:"varint,11,opt,name=fork_end,json=forkEnd,proto3,oneof" json:"fork_end,omitempty"`
+	// True from a start with a missing or possibly outdated disk until the relay takes a frame from a publisher. A running
+	// publisher then treats it as a relay that has replaced its former self.
+	MayHaveForgotten bool `protobuf:"varint,12,opt,name=may_have_forgotten,json=mayHaveForgotten,proto3" json:"may_have_forgotten,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamAck) Reset() {
@@ -1182,6 +1185,13 @@ func (x *StreamAck) GetForkEnd() uint64 {
 		return *x.ForkEnd
 	}
 	return 0
+}
+
+func (x *StreamAck) GetMayHaveForgotten() bool {
+	if x != nil {
+		return x.MayHaveForgotten
+	}
+	return false
 }
 
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
@@ -1440,7 +1450,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xef\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x9d\x03\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1454,7 +1464,8 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\rroute_version\x18\t \x01(\x04R\frouteVersion\x12\x1b\n" +
 	"\trelay_ids\x18\n" +
 	" \x03(\rR\brelayIds\x12\x1e\n" +
-	"\bfork_end\x18\v \x01(\x04H\x00R\aforkEnd\x88\x01\x01B\v\n" +
+	"\bfork_end\x18\v \x01(\x04H\x00R\aforkEnd\x88\x01\x01\x12,\n" +
+	"\x12may_have_forgotten\x18\f \x01(\bR\x10mayHaveForgottenB\v\n" +
 	"\t_fork_end\"\x9d\x01\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +

@@ -351,6 +351,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.Backpressure = m.Backpressure
 	r.Witness = m.Witness
 	r.RouteVersion = m.RouteVersion
+	r.MayHaveForgotten = m.MayHaveForgotten
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -856,6 +857,9 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 		}
 	}
 	if p, q := this.ForkEnd, that.ForkEnd; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.MayHaveForgotten != that.MayHaveForgotten {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1734,6 +1738,16 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveForgotten {
+		i--
+		if m.MayHaveForgotten {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ForkEnd != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ForkEnd))
 		i--
@@ -2300,6 +2314,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.ForkEnd != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ForkEnd))
+	}
+	if m.MayHaveForgotten {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4390,6 +4407,26 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForkEnd = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveForgotten", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveForgotten = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,7 +64,7 @@ func (s *Stream) updateConfirmation(now time.Time) {
 
 // mayConfirm counts a relay only once the others have confirmed the messages of this publisher that it lacks.
 func (s *Stream) mayConfirm(feed *feed) bool {
-	return feed.generation >= s.election.requiredGeneration && (feed.gapEnd <= s.confirmation.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed)
+	return !feed.mayHaveForgotten && feed.generation >= s.election.requiredGeneration && (feed.gapEnd <= s.confirmation.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed)
 }
 
 // skipDiscardedMessages fails the messages that so many relays may have discarded for another run that no majority can

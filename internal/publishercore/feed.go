@@ -31,10 +31,12 @@ const (
 type feed struct {
 	relay protocol.RelayID
 	state feedState
-	// isActive is false while only pending routes have the relay, which then gets nothing but Attach.
-	isActive   bool
-	proofState proofState
-	route      statedRoute
+	// isActive is false while only pending routes have the relay, or mayHaveForgotten. It then gets nothing but Attach.
+	isActive bool
+	// mayHaveForgotten means that the relay may have lost a takeover with its disk, and the others have not excluded one since.
+	mayHaveForgotten bool
+	proofState       proofState
+	route            statedRoute
 	// generation is that of the last run of this publisher that the relay has shown.
 	generation wire.Generation
 	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
@@ -72,7 +74,7 @@ type feed struct {
 func (f *feed) isAttached() bool { return f.state == feedAttached }
 
 func (s *Stream) isFollowing(feed *feed) bool {
-	return feed.followsRun && feed.generation >= s.election.requiredGeneration
+	return feed.followsRun && !feed.mayHaveForgotten && feed.generation >= s.election.requiredGeneration
 }
 
 // isPending reports whether the relay has yet to answer, or to learn of its assignment.
@@ -170,6 +172,9 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	if feed.state == feedAttaching {
 		feed.state, feed.sent, feed.resent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, 0, true
 		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
+		if state.GetMayHaveForgotten() {
+			s.suspendFeed(feed)
+		}
 	}
 	if feed.followsRun {
 		feed.recordService(now)

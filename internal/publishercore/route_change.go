@@ -59,6 +59,22 @@ func (s *Stream) HasRelay(relay protocol.RelayID) bool { return s.findFeed(relay
 
 func (s *Stream) isChangingRoute() bool { return len(s.routeChange.pending) > 0 }
 
+// suspendFeed treats a relay that may have forgotten a run as the successor of one that has crashed.
+func (s *Stream) suspendFeed(suspended *feed) {
+	if s.phase == phaseReading || suspended.mayHaveForgotten {
+		return
+	}
+	suspended.mayHaveForgotten, suspended.isActive = true, false
+	if !s.isChangingRoute() {
+		s.routeChange.pending = []Route{s.route}
+	}
+	s.requestProofs()
+}
+
+func (s *Stream) hasSuspendedFeed() bool {
+	return s.countFeeds(func(feed *feed) bool { return feed.mayHaveForgotten }) > 0
+}
+
 // requestProofs sends Attach, whose answer has the relay's highest run.
 func (s *Stream) requestProofs() {
 	for _, feed := range s.feeds {
@@ -82,12 +98,12 @@ func (f *feed) recordProof() {
 	}
 }
 
-func (f *feed) hasProof() bool { return f.proofState == proofReceived }
+func (f *feed) hasProof() bool { return f.proofState == proofReceived && !f.mayHaveForgotten }
 
 // mayHaveProof includes a relay whose Attach may wait behind the batches of any stream on its connection. Liveness
 // closes a connection that makes no progress.
 func (f *feed) mayHaveProof() bool {
-	return f.hasProof() || f.state >= feedAttaching && !f.hasFailedAttach
+	return f.hasProof() || f.state >= feedAttaching && !f.hasFailedAttach && !f.mayHaveForgotten
 }
 
 func (s *Stream) intersectsEveryMajority(isCounted func(*feed) bool) bool {
@@ -118,19 +134,28 @@ func (s *Stream) advanceRouteChange(now time.Time) {
 	if s.intersectsEveryMajority((*feed).mayHaveProof) && now.Sub(change.reachableSince) < maxProofDelay {
 		return
 	}
-	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {
+	networkTime, isKnown := s.config.GetSharedTime()
+	if !isKnown && s.hasSuspendedFeed() { // Unlike a move, this can happen without the ledger.
+		networkTime, isKnown = s.config.GetNetworkTime(), true
+	}
+	if isKnown {
 		s.addWarning("too few of the previous route's %d relays have answered for %s, so a new run starts with a possible gap", len(s.feeds), ProgressTimeout)
 		s.markTakeover(s.feeds)
+		for _, feed := range s.allFeeds {
+			feed.mayHaveForgotten = false
+		}
 		s.activateRoute(len(change.pending) - 1)
 		s.supersedeUnknownRuns(now, wire.GetMinGeneration(networkTime))
 	}
 }
 
-// isLastRouteReachable reports whether the last route could confirm messages, or has the only attached relays.
+// isLastRouteReachable reports whether the last route could confirm messages, has the only attached relays, or has a suspended one.
 func (s *Stream) isLastRouteReachable() bool {
 	attachedCount := 0
 	for _, relay := range s.route.Relays {
-		if s.findFeed(relay).isAttached() {
+		if feed := s.findFeed(relay); feed.isAttached() && feed.mayHaveForgotten {
+			return true
+		} else if feed.isAttached() {
 			attachedCount++
 		}
 	}
@@ -144,15 +169,21 @@ func (s *Stream) activateRoute(index int) {
 	s.allFeeds = slices.DeleteFunc(s.allFeeds, func(feed *feed) bool {
 		return !slices.ContainsFunc(routes, func(route Route) bool { return slices.Contains(route.Relays, feed.relay) })
 	})
+	for _, feed := range s.feeds {
+		feed.mayHaveForgotten = false
+	}
 	s.feeds, s.actions.HasChangedRelays = nil, true
 	for _, feed := range s.allFeeds {
-		wasActive := feed.isActive
-		if feed.isActive = slices.Contains(routes[0].Relays, feed.relay); feed.isActive {
+		wasActive, isListed := feed.isActive, slices.Contains(routes[0].Relays, feed.relay)
+		if feed.isActive = isListed && !feed.mayHaveForgotten; isListed {
 			s.feeds, feed.needsStatement = append(s.feeds, feed), feed.needsStatement || !wasActive
 			s.scheduleFeed(feed)
 		}
 	}
-	if *change = (routeChange{activeVersion: routes[0].Version, pending: routes[1:]}); s.isChangingRoute() {
+	if *change = (routeChange{activeVersion: routes[0].Version, pending: routes[1:]}); !s.isChangingRoute() && s.hasSuspendedFeed() {
+		change.pending = routes
+	}
+	if s.isChangingRoute() {
 		s.requestProofs()
 	}
 }

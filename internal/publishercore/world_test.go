@@ -43,7 +43,7 @@ type modelRelay struct {
 	log          streamlog.Log
 	omitsForkEnd bool
 
-	isRefusing, hasLeft, hasBackpressure, isWitness bool
+	isRefusing, hasLeft, hasBackpressure, isWitness, mayHaveForgotten bool
 }
 
 // receiveFrame reports whether the answer must carry a head proof.
@@ -64,7 +64,7 @@ func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
 		r.gapAfter, r.gapEnd = r.head, header.Previous.Sequence
 	}
 	r.latest, r.proof, r.head = header, wire.NewHeadProof(frame), max(r.head, header.GetHead().Sequence)
-	r.frames, r.isWitness = append(r.frames, frame), true
+	r.frames, r.isWitness, r.mayHaveForgotten = append(r.frames, frame), true, false
 	return isOtherRun || header.Type == wire.TypeRunEnd
 }
 
@@ -75,7 +75,7 @@ func (r *modelRelay) newAck(hasProof bool) *apiv1.StreamAck {
 	if r.isRefusing {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
-	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure, Witness: r.isWitness}
+	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure, Witness: r.isWitness, MayHaveForgotten: r.mayHaveForgotten}
 	if hasProof {
 		ack.HeadProof = r.proof
 	}

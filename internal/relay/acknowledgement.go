@@ -90,7 +90,7 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 	switch {
 	case err != nil || st.isClosed:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
-		if err == nil && st.route.Load().publisherKey == l.key {
+		if err == nil && st.route.Load().publisherKey == l.key && !st.mayHaveForgotten {
 			ack.HeadProof = st.log.ProveRun()
 		}
 	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
@@ -105,7 +105,7 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 				ack.GapEnd = ack.Head
 			}
 		}
-		ack.Stalled, ack.Backpressure, ack.Witness = st.isStalled, st.laggingCount > 0, st.isWitness
+		ack.Stalled, ack.Backpressure, ack.Witness, ack.MayHaveForgotten = st.isStalled, st.laggingCount > 0, st.isWitness, st.mayHaveForgotten
 		needsProof := detail&ackWithProof != 0 || st.publisher != l
 		if needsProof {
 			ack.HeadProof = st.log.ProveRun()

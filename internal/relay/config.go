@@ -34,6 +34,9 @@ type Config struct {
 	// RunFile stores each stream's highest run, so that a restarted relay confirms no superseded publisher. Empty stores
 	// nothing.
 	RunFile string
+	// RunDigestPath is on a file system in memory, which no disk image includes. It shows that RunFile is the last one
+	// written. Without it a restarted relay is no witness.
+	RunDigestPath string
 	// writeRunFile replaces durable.WriteFile in tests.
 	writeRunFile func(path string, content []byte) error
 

@@ -9,3 +9,6 @@ func (c *Config) DelayRunFileWrites(isReleased <-chan struct{}) {
 		return durable.WriteFile(path, content)
 	}
 }
+
+// WriteWithRunDigest lets a test write a run file as a relay does.
+var WriteWithRunDigest = writeWithRunDigest

@@ -114,7 +114,12 @@ func (r *route) verifyReceipt(receipt *apiv1.Receipt, now time.Time) (identity.P
 // SetRoutes replaces the set of streams that the relay carries, and ignores routes that do not list its node key.
 // A stream that is gone drains: its subscribers get everything that the relay has, and are then told to move.
 // The caller must not modify the routes afterward.
-func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
+func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) { s.applyRoutes(routes, true) }
+
+// SetCachedRoutes is SetRoutes for routes from the relay's disk, which may lack streams that it has carried since.
+func (s *Server) SetCachedRoutes(routes []*apiv1.StreamRoute) { s.applyRoutes(routes, false) }
+
+func (s *Server) applyRoutes(routes []*apiv1.StreamRoute, isFromLedger bool) {
 	now := s.config.Now()
 	assigned := make(map[protocol.StreamID]*route, len(routes))
 	var declaredCapacity uint32
@@ -145,7 +150,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	if !s.hasRoutes {
 		s.startStoredExchangesLocked()
 	}
-	s.hasRoutes = true
+	s.hasRoutes, s.runFile.isComplete = true, s.runFile.isComplete || isFromLedger
 	s.runFile.requestWrite()
 }
 

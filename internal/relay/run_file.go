@@ -23,6 +23,8 @@ const (
 type runFileContent struct {
 	FormatVersion int                             `json:"format_version"`
 	Streams       map[protocol.StreamID]runRecord `json:"streams"`
+	// IsIncomplete means that the relay may have carried other streams.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
 // runRecord is what a restart keeps of one stream.
@@ -36,23 +38,27 @@ type runRecord struct {
 	// Branches has the proofs of the stream's branchSet, and NeedsExchange is true until every relay of the route has them.
 	Branches      [][]byte `json:"branches,omitempty"`
 	NeedsExchange bool     `json:"needs_exchange,omitempty"`
+	// MayHaveForgotten is StreamAck.may_have_forgotten.
+	MayHaveForgotten bool `json:"may_have_forgotten,omitempty"`
 }
 
 // runState changes whenever a stream's runRecord must be written again.
 type runState struct {
-	run                 wire.Run
-	hasEnded, isWitness bool
-	routeVersion        uint64
-	maxRelayCount       int
-	branchVersion       uint64
-	needsExchange       bool
+	run                             wire.Run
+	hasEnded, isWitness             bool
+	routeVersion                    uint64
+	maxRelayCount                   int
+	branchVersion                   uint64
+	needsExchange, mayHaveForgotten bool
 }
 
 // runFile is the state of Config.RunFile.
 type runFile struct {
-	// loaded has the records of the last process whose streams have not been assigned again. It is nil if there was no
-	// valid file. Server.mutex guards it.
+	// loaded has the records of the last process whose streams have not been assigned again. Server.mutex guards it,
+	// and isComplete.
 	loaded map[protocol.StreamID]runRecord
+	// isComplete means that a stream without a record is new to the relay.
+	isComplete bool
 	// isStale holds a token while a write is due.
 	isStale chan struct{}
 	// isOverdue is true while a write has exceeded runWriteTimeout, or has failed and left an outdated file.
@@ -60,26 +66,35 @@ type runFile struct {
 }
 
 func openRunFile(config Config) runFile {
-	records, err := readRunFile(config.RunFile)
+	content, err := readRunFile(config)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("continuing without the stored runs; subscribers may report a possible gap", "error", err)
 	}
-	return runFile{loaded: records, isStale: make(chan struct{}, 1), isOverdue: new(atomic.Bool)}
+	return runFile{loaded: content.Streams, isComplete: err == nil && !content.IsIncomplete, isStale: make(chan struct{}, 1), isOverdue: new(atomic.Bool)}
 }
 
-func readRunFile(path string) (map[protocol.StreamID]runRecord, error) {
-	encoded, err := os.ReadFile(path)
+// readRunFile keeps only the signed proofs of a file that may be from an old disk image.
+func readRunFile(config Config) (content runFileContent, err error) {
+	encoded, err := os.ReadFile(config.RunFile)
+	isCurrent := verifyRunDigest(config.RunDigestPath, encoded)
 	if err != nil {
-		return nil, err
+		return runFileContent{}, err
 	}
-	var content runFileContent
 	if err := json.Unmarshal(encoded, &content); err != nil {
-		return nil, fmt.Errorf("run file %s: %w", path, err)
+		return runFileContent{}, fmt.Errorf("run file %s: %w", config.RunFile, err)
 	}
 	if content.FormatVersion != runFormatVersion {
-		return nil, fmt.Errorf("run file %s has format_version %d, expected %d", path, content.FormatVersion, runFormatVersion)
+		return runFileContent{}, fmt.Errorf("run file %s has format_version %d, expected %d", config.RunFile, content.FormatVersion, runFormatVersion)
 	}
-	return content.Streams, nil
+	if !isCurrent {
+		config.Logger.Info("the stored runs may be outdated, as after a reboot or a restore; subscribers may report a possible gap", "digest_path", config.RunDigestPath)
+		content.IsIncomplete = true
+		for id, record := range content.Streams {
+			record.IsWitness, record.MaxRelayCount, record.MayHaveForgotten = false, 0, true
+			content.Streams[id] = record
+		}
+	}
+	return content, nil
 }
 
 func (f *runFile) requestWrite() {
@@ -95,9 +110,9 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	record, isStored := s.runFile.loaded[st.id]
+	st.mayHaveForgotten = record.MayHaveForgotten || !isStored && !s.runFile.isComplete && s.config.RunFile != ""
 	if !isStored {
-		// Without a file, the last process may have carried any stream of the first routes.
-		if (s.hasRoutes || s.runFile.loaded != nil) && protocol.HasOriginalMajority(assigned.StreamRoute) {
+		if s.runFile.isComplete && protocol.HasOriginalMajority(assigned.StreamRoute) {
 			st.isWitness, st.maxRelayCount = true, protocol.CountRelays(assigned.StreamRoute)
 		}
 		return st
@@ -129,7 +144,7 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 
 func (st *stream) getRunStateLocked() runState {
 	state := runState{run: st.log.GetRun(), hasEnded: st.log.HasRunEnded(), routeVersion: st.route.Load().GetRouteVersion()}
-	state.branchVersion, state.needsExchange = st.branches.version, st.exchange.isRunning
+	state.branchVersion, state.needsExchange, state.mayHaveForgotten = st.branches.version, st.exchange.isRunning, st.mayHaveForgotten
 	if !st.isClosed && st.log.IsHeadProven() && (state.hasEnded || state.run == wire.Run{}) {
 		state.isWitness, state.maxRelayCount = st.isWitness, st.maxRelayCount
 	}
@@ -185,7 +200,9 @@ func (s *Server) storeRuns(encoded []byte) error {
 	if s.config.writeRunFile != nil {
 		write = s.config.writeRunFile
 	}
-	go func() { result <- write(s.config.RunFile, encoded) }()
+	go func() {
+		result <- writeWithRunDigest(s.config.RunDigestPath, encoded, func() error { return write(s.config.RunFile, encoded) })
+	}()
 	select {
 	case err := <-result:
 		return err
@@ -206,7 +223,7 @@ func (s *Server) releaseAcks() {
 func (s *Server) collectRuns() (runFileContent, map[*stream]runState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	content := runFileContent{FormatVersion: runFormatVersion, Streams: make(map[protocol.StreamID]runRecord, len(s.streams))}
+	content := runFileContent{FormatVersion: runFormatVersion, Streams: make(map[protocol.StreamID]runRecord, len(s.streams)), IsIncomplete: !s.runFile.isComplete}
 	states := make(map[*stream]runState, len(s.streams))
 	for id, record := range s.runFile.loaded {
 		if record.NeedsExchange {
@@ -218,7 +235,7 @@ func (s *Server) collectRuns() (runFileContent, map[*stream]runState) {
 		state := st.getRunStateLocked()
 		states[st], content.Streams[id] = state, runRecord{
 			Proof: st.log.ProveRun(), MaxRelayCount: state.maxRelayCount, IsWitness: state.isWitness, RouteVersion: state.routeVersion,
-			Branches: st.branches.listProofs(), NeedsExchange: state.needsExchange,
+			Branches: st.branches.listProofs(), NeedsExchange: state.needsExchange, MayHaveForgotten: state.mayHaveForgotten,
 		}
 		st.mutex.Unlock()
 	}

@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/relayclient"
@@ -21,14 +19,20 @@ import (
 func newStoringFixture(t *testing.T) *fixture {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "runs.json")
-	return newFixture(t, 1, func(config *fixtureConfig) { config.RunFile = path })
+	return newFixture(t, 1, func(config *fixtureConfig) { config.RunFile, config.RunDigestPath = path, path+".digest" })
 }
 
-// restartRelay replaces the only relay by one that has runFile, and no stream yet.
+// restartRelay replaces the only relay by one whose predecessor wrote runFile last, and that has no stream yet.
 func (f *fixture) restartRelay(runFile []byte) {
+	f.restartRelayAfter(func(config relay.Config) error {
+		return relay.WriteWithRunDigest(config.RunDigestPath, runFile, func() error { return os.WriteFile(config.RunFile, runFile, 0o600) })
+	})
+}
+
+func (f *fixture) restartRelayAfter(changeHost func(relay.Config) error) {
 	require.NoError(f, f.servers[0].Close())
 	config := f.configs[0]
-	require.NoError(f, os.WriteFile(config.RunFile, runFile, 0o600))
+	require.NoError(f, changeHost(config.Config))
 	endpoints, err := relay.Listen(config.listener)
 	require.NoError(f, err)
 	config.Listener = endpoints
@@ -137,24 +141,6 @@ func TestRelayWithAStalledDiskFollowsARunAndConfirmsItOnceStored(t *testing.T) {
 
 	releaseDisk()
 	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetGapEnd() == 0 })
-}
-
-func TestRelayWithAnOutdatedRunFileIsNoWitness(t *testing.T) {
-	f := newStoringFixture(t)
-	publisher := f.startPublisher(0)
-	publisher.publishStored(publisher.run.SignRunEnd(time.Now()))
-	outdated, err := os.ReadFile(f.configs[0].RunFile)
-	require.NoError(t, err)
-	successor, _ := f.attachRun(0, publisher.run.StartNextRun(false))
-	successor.publishStored(successor.run.SignClaim(time.Now()))
-	f.restartRelay(outdated)
-	f.updateRoute(func(*apiv1.StreamRoute) {})
-
-	var violation error
-	if f.readState().GetWitness() {
-		violation = errors.New("the relay is a witness, although it has forgotten a run that it acknowledged")
-	}
-	expectedfailure.Require(t, "old-disk-image-hides-run", violation)
 }
 
 func TestHeadIsUncertainUntilThePublisherHasResentItsBatches(t *testing.T) {

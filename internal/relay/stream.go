@@ -68,6 +68,8 @@ type stream struct {
 	// maxRelayCount is the route's greatest size since the stream was new, or a publisher last showed that the log has all
 	// of its batches. It is 0 if the relay has joined or lost its log since.
 	maxRelayCount int
+	// mayHaveForgotten is StreamAck.may_have_forgotten.
+	mayHaveForgotten bool
 	// isHeadRestored is SubscribeAck.head_restored.
 	isHeadRestored bool
 	// stored is what the run file says of the stream.
@@ -117,7 +119,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	}
 	if source != nil && header.GetRun() == st.log.GetRun() {
 		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
-		st.isHeadRestored = false
+		st.isHeadRestored, st.mayHaveForgotten = false, false
 		if header.Type != wire.TypeBatch { // It follows every batch that the publisher resends.
 			st.maxRelayCount = protocol.CountRelays(st.route.Load().StreamRoute)
 		}

@@ -1,9 +1,12 @@
 package relaynode
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/streamjury/streamjury/internal/durable"
 )
@@ -34,4 +37,13 @@ func (c *Config) migrateDataDirectory() (cachePath, runFilePath string) {
 		return legacyPath, ""
 	}
 	return cachePath, runFilePath
+}
+
+// getRunDigestPath returns relay.Config.RunDigestPath, which is distinct for each node key and data directory.
+func (c *Config) getRunDigestPath() string {
+	directory, err := filepath.Abs(c.DataDirectory)
+	if err != nil || c.DataDirectory == "" {
+		return ""
+	}
+	return fmt.Sprintf("/dev/shm/streamjury-runs-%.16x", sha256.Sum256(fmt.Append(nil, c.Key.Public(), directory)))
 }

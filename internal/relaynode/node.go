@@ -50,7 +50,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
-		RunFile: runFilePath, GetRoute: node.getOpenRoute,
+		RunFile: runFilePath, RunDigestPath: config.getRunDigestPath(), GetRoute: node.getOpenRoute,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -103,7 +103,9 @@ func (n *Node) followLedger(ctx context.Context, config Config) {
 	standing := standingLog{logger: config.Logger, getStatistics: n.Server.GetStatistics, getCase: n.Client.GetCase}
 	defer standing.queries.Wait()
 	for snapshot := range n.View.Follow(ctx) {
-		if changed, removed := snapshot.DiffRoutes(previous); previous == nil || len(changed)+len(removed) > 0 {
+		if changed, removed := snapshot.DiffRoutes(previous); snapshot.IsCached() {
+			n.Server.SetCachedRoutes(slices.Collect(maps.Values(snapshot.Routes)))
+		} else if previous == nil || previous.IsCached() || len(changed)+len(removed) > 0 {
 			n.Server.SetRoutes(slices.Collect(maps.Values(snapshot.Routes)))
 		}
 		standing.logChanges(ctx, snapshot)

@@ -35,6 +35,9 @@ type Snapshot struct {
 // maxClosedCases lets a consumer that skips snapshots still see its recent verdicts.
 const maxClosedCases = 32
 
+// IsCached reports whether the snapshot is from the cache file, and the ledger has not answered since.
+func (s *Snapshot) IsCached() bool { return s.isCached }
+
 // Superseded is closed once the view holds a newer snapshot, which may differ only in Status.
 func (s *Snapshot) Superseded() <-chan struct{} { return s.superseded }
 

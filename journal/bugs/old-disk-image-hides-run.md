@@ -1,6 +1,6 @@
 # A relay that starts from an old disk image vouches for an earlier end
 
-Status: open
+Status: fixed
 
 **Found by** reading the run file's code, in an independent test of the clients.
 
@@ -15,6 +15,20 @@ missed the run. The first is a restart, which must cause no gap. Only state outs
 a false gap after each longer outage, and miss a recent image. Inode numbers and change times survive a block-level restore. A counter on the ledger
 would need a transaction before each run's first acknowledgement, which stops takeovers during an outage. The last three were compared on paper.
 
-**Upgrade.** Delete `runs.json` from a relay's data directory when you restore its disk.
+Making no restarted relay a witness is simpler than the fix, but gives a gap after every upgrade or crash of a relay between two runs.
 
-**Test.** `TestRelayWithAnOutdatedRunFileIsNoWitness` in internal/relay is an expected failure.
+**Wrong guess.** That only the next publisher is misled. On real processes three restored relays also proved a closed stream's end, and confirmed a
+superseded publisher that was still running. By reading, an image from before the stream made a relay a witness that it had no run.
+
+**Fix.** The host's memory is state outside the image. The relay keeps the digest of its run file in `/dev/shm`. A file without that digest, or a missing one,
+makes it no witness of an end, nor of any stream that it has when it first reaches the ledger. It sets `may_have_forgotten`, and a running
+publisher treats it as a replaced relay: it counts again once half of the route has shown no takeover, and otherwise after an uncertain run.
+
+**Cost.** A reboot, a new container and a host without `/dev/shm` look like a restore. One such relay between two runs gives a possible gap, as every
+restart did in the second release, and so does a majority before a closure. During a run, a majority that is rebooted or down at once gives a possible gap after 5 s; a `Close` in
+those 5 s fails. Each data directory leaves one symbolic link until the next boot.
+
+**What no relay can detect.** A machine that resumes from a snapshot of its memory has the inputs of one that was paused. A host whose relay ran elsewhere
+meanwhile, and that has not rebooted, has those of a plain restart. Both count as relays that lie.
+
+**Test.** `TestRelayWithAnOutdatedRunFileIsNoWitness` in internal/relay, and internal/publishercore/forgotten_run_test.go.

@@ -11,7 +11,7 @@ witness, so a subscriber that missed the run could report no gap.
 
 **Fix.** The view cache is now `ledger-view-2`. An earlier release finds no `ledger-view`, and writes one when it gets its routes. A relay that finds
 that file deletes `runs.json`, and then renames the cache. The earlier release does not wait for that write, so it leaves no mark if its disk fails, or if it
-crashes within the write and has already confirmed a run. An [old disk image](old-disk-image-hides-run.md) stays undetected.
+crashes within the write and has already confirmed a run. An [old disk image](old-disk-image-hides-run.md) needs another check.
 
 **Wrong guess.** A mark inside `ledger-view` that the second release drops. That release rewrites a valid cache only when a record changes, so it
 can confirm any number of runs and keep the mark.

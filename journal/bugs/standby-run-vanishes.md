@@ -16,7 +16,7 @@ write.
 in the past. Only a `RunEnd` is reloaded that way.
 
 **Cost:** One sync at the start and at the end of a run, and none for a batch. The data directory is no longer only a cache:
-if a majority loses it, the bug remains.
+if a majority loses it, subscribers report a [possible gap](old-disk-image-hides-run.md).
 
 **Test:** `TestRestartedRelayConfirmsNoSupersededRun` in internal/relay; `TestEveryConfirmedMessageIsDeliveredOrInAGap` in
 test/datapath.

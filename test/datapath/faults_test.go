@@ -81,12 +81,12 @@ func listMisbehaviors() map[string]frameFilter {
 }
 
 type testRelay struct {
-	id             protocol.RelayID
-	listenerConfig relay.ListenerConfig
-	server         *relay.Server
-	runFile        string
-	filter         atomic.Pointer[frameFilter]
-	lastSubscribe  atomic.Pointer[apiv1.Subscribe]
+	id                     protocol.RelayID
+	listenerConfig         relay.ListenerConfig
+	server                 *relay.Server
+	runFile, runDigestPath string
+	filter                 atomic.Pointer[frameFilter]
+	lastSubscribe          atomic.Pointer[apiv1.Subscribe]
 }
 
 // setFilter applies to present and future subscriptions. nil makes the relay honest.
@@ -102,6 +102,7 @@ func (n *testNetwork) addRelay() {
 	added := &testRelay{listenerConfig: relay.ListenerConfig{Key: identity.GenerateKey(), Address: "127.0.0.1:0", WebSocketAddress: "127.0.0.1:0", Logger: n.logger}}
 	if n.storesRuns {
 		added.runFile = filepath.Join(n.t.TempDir(), "runs.json")
+		added.runDigestPath = added.runFile + ".digest"
 	}
 	added.setFilter(nil)
 	n.startRelay(added)
@@ -122,7 +123,7 @@ func (n *testNetwork) startRelay(started *testRelay) {
 	started.listenerConfig.Address, started.listenerConfig.WebSocketAddress = endpoints.Addr().String(), endpoints.WebSocketAddr().String()
 	server, err := relay.Start(relay.Config{
 		Network: n.ledger.Client.NetworkID(), Key: started.listenerConfig.Key, EpochLength: n.epochLength, Limits: n.relayLimits, Logger: n.logger,
-		RunFile: started.runFile, Dial: n.partition.newDialer(started.listenerConfig.Address),
+		RunFile: started.runFile, RunDigestPath: started.runDigestPath, Dial: n.partition.newDialer(started.listenerConfig.Address),
 		Listener: filteringListener{Listener: endpoints, relay: started}, OnLossReport: func(report relay.LossReport) { n.lossReports <- report },
 	})
 	require.NoError(n.t, err)
