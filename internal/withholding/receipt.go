@@ -108,11 +108,15 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			sampleShare, deliveryShare := load.getShares(stream.messagesPerEpoch)
 			// With both shares, loss that is confined to some subscriptions weighs at least its deliveries.
 			weight := count * (sampleShare + deliveryShare)
+			position := &stream.positions[stream.findPosition(relay)]
+			_, ownShare := peaks[relay].total.getShares(stream.messagesPerEpoch)
+			// A relay may spend its allowed loss on any streams, so a position without a billed subscription counts as served.
+			boundShare := min(deliveryShare, ownShare*position.countRepresented(receipt.BilledCount))
 			claim := &apiv1.AccountClaim{
 				Account: receipt.Account, AccountLimit: receipt.AccountLimit, RelayId: uint32(relay),
 				PayPerMs: record.peakPay[relay] / epochMs,
 				LossMs:   max(count*sampleShare*min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs), weight*loss.otherMs),
-				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * deliveryShare * deliveryLossMs,
+				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * boundShare * deliveryLossMs,
 				// The receipt is drawn, and the count of lost messages is Poisson.
 				RelativeVariance: min(1, 1-receipt.probability+1/max(1, loss.messageCount)),
 			}

@@ -38,6 +38,16 @@ func (l *Load) getShares(messagesPerEpoch uint64) (sampleShare, deliveryShare fl
 	return own.sampleWeight / max(own.sampleWeight, l.sampleWeight), own.deliveriesPerEpoch / max(own.deliveriesPerEpoch, l.deliveriesPerEpoch)
 }
 
+// countRepresented returns the position's subscriptions for each billed one. billedCount is that of a receipt's sender,
+// which may have existed at no tick.
+func (p *positionRecord) countRepresented(billedCount float64) float64 {
+	billedCount = max(billedCount, float64(slices.Max(p.billedCounts[:])))
+	if billedCount == 0 {
+		return 0
+	}
+	return max(1, float64(slices.Max(p.subscriberCounts[:]))/billedCount)
+}
+
 // tickLoad is a relay's load at one tick: all subscriptions, those of this issuer, and the billed ones among those.
 // exclusive is the part of billed that no other issuer had at any tick.
 type tickLoad struct{ total, home, billed, exclusive Load }

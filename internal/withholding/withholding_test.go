@@ -133,6 +133,25 @@ func TestLossOnAQuietStreamCountsAsItsDeliveries(t *testing.T) {
 	}
 }
 
+func TestPositionWithoutBilledSubscriptionsCountsAsServed(t *testing.T) {
+	quiet, busy := newLoad(1, 100, 5), newLoad(2, 99_000, 0)
+	quiet.Positions[0].SubscriberCount, busy.Positions[0].SubscriberCount = 100, 10
+	issuer := newTestIssuer().runSteadyTicks(quiet, busy)
+	issuer.addReceipts(5, 1, epochLength, newSkips(100, 100))
+	require.InEpsilon(t, getNormalBound(epochMs/100, 1.0/100, 5), issuer.closeEpoch().DeliveryLossMs, 0.02)
+}
+
+func TestFreeSubscriptionsRaiseNoClaim(t *testing.T) {
+	getClaimMs := func(freeCount float64) uint64 {
+		quiet := newLoad(1, 100, 5)
+		quiet.Positions[0].SubscriberCount += freeCount
+		issuer := newTestIssuer().runSteadyTicks(quiet, newLoad(2, 9900, 5))
+		issuer.addReceipts(5, 1, epochLength, newSkips(100, 100))
+		return issuer.closeEpoch().DeliveryLossMs
+	}
+	require.LessOrEqual(t, getClaimMs(10_000), getClaimMs(0))
+}
+
 func TestOutageClaimsAtMostItsLength(t *testing.T) {
 	const outageLength = time.Minute
 	duringBurst := newTestIssuer().runSteadyTicks(newLoad(1, 6000, 10))

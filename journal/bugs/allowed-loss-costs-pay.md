@@ -21,5 +21,26 @@ relay whose 1% fell on billed accounts. The loss is real for those accounts, and
 of the *preceding* epoch length, which after a fall was 3.4% of the epoch that was paid. That relay is not within its allowance, so
 the test now uses the few billed accounts.
 
-**Test.** `TestOpenBugs/allowed-loss-costs-pay` in internal/sim/trials, an expected failure in virtual time, and
-`TestSmallNetworkKeepsItsPromises/allowed_loss_while_the_load_rises` for the fixed part.
+**Fixed for loss on whole streams.** The larger error was not variance. Where no billed account read a relay's busy streams, the claim divided the loss on its quiet
+streams by their deliveries alone. A receipt now stands at most for the subscriptions of its own position, and a position without a billed one counts as served. Its weight never
+exceeds the earlier one, so free tickets raise no claim. Pay kept in the same network, as the range over ten seeds, or over four where marked:
+
+| `delivery_loss_ms` | worst honest relay, a twentieth billed | median 10% dropper, a tenth billed | median total dropper |
+|---|---|---|---|
+| Before | 13% to 94% | 63% to 71% | 0% |
+| A stream's billed accounts spread over its positions (four) | 91% to 100% | 65% to 72% | 0% |
+| One factor for the share of positions with a billed account | 96% to 100% | 65% to 77% | 0% |
+| No extrapolation (four) | 100% | 100% | 36% to 71% |
+| **By position** | 100% | 66% to 80% | 0% to 6% |
+
+**Cost.** A dropper that serves auditors is not charged for positions without a billed account. In `trials --pattern '^billed-tenth$' --divisor 4 --runs 4` the median 10% dropper
+keeps 74% of its pay, from 69%, and so misses that experiment's target of 70%. The honest relay's promise has priority. Nothing changes where every account is billed.
+
+**What remains.** Loss that differs among one position's subscribers. With a twentieth billed, the worst relay keeps 75% to 100% if its 1% falls on single subscribers, and 84% to 100% if it
+falls on the start of bursts, in twelve seeds. One billed account of a busy position then stands for twenty, and sends the same receipt as if all twenty had its loss.
+Adding that sampling error to the new claim left both relays 100%, but total droppers 25% to 50% and 10% droppers 89% to 97%. Adding it in proportion to each receipt's loss fixed
+only the first pattern, and left total droppers 23% to 49%. Paying a relay that forwards nothing is the worse fault.
+
+**Test.** `TestOpenBugs/allowed-loss-costs-pay` in internal/sim/trials, an expected failure in virtual time, now has the loss on single subscribers. Its former network passes as
+`TestSmallNetworkKeepsItsPromises/allowed_loss_with_few_billed_accounts`, beside `allowed_loss_while_the_load_rises`.
+`TestPositionWithoutBilledSubscriptionsCountsAsServed` and `TestFreeSubscriptionsRaiseNoClaim` are in internal/withholding.

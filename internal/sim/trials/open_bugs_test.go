@@ -143,6 +143,9 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern = 0.5, scenario.LossIndependent
 			addLoadChange(config.Scenario, 10, 600)
 		}, checkHonestPay},
+		{"allowed loss with few billed accounts", func(config *world.Config) {
+			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern, config.Scenario.Subscribers.BilledFraction = 0.5, scenario.LossOneStream, 0.05
+		}, checkHonestPay},
 		{"loss on small streams", setLossOnSmallStreams, checkHonestMembership},
 		{"random droppers that serve auditors", func(config *world.Config) {
 			addRandomDroppers(config)
@@ -162,7 +165,7 @@ func TestOpenBugs(t *testing.T) {
 	t.Parallel()
 	for _, test := range []promiseTest{
 		{"allowed-loss-costs-pay", func(config *world.Config) {
-			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern, config.Scenario.Subscribers.BilledFraction = 0.5, scenario.LossOneStream, 0.05
+			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern, config.Scenario.Subscribers.BilledFraction = 0.5, scenario.LossOneSubscriber, 0.05
 		}, checkHonestPay},
 		{"billed-liars-burn-honest-pay", func(config *world.Config) {
 			config.Scenario.Relays.LossyFraction = 0
