@@ -1,6 +1,6 @@
 # A page with many streams stalls for most of a minute after its network returns
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -18,4 +18,13 @@ a link's timeouts, which `LinkQueued` prevents in Go, so waiting links dial back
 **Without an outage.** The queue alone makes a page with 50 subscriptions need 144 handshakes and 36 s to open them through one proxy at a round trip of 100 ms, where 50 handshakes
 take 15 s. Over a quarter of them exceed the default `openTimeoutMs`. That was one run, and has no script.
 
-**Test.** test/reproductions/clients/page-with-many-streams-reconnects-slowly.sh.
+**Fix.** After a handshake that took over 500 ms has opened, the queue starts all that wait for the same URL together, so their delays overlap. The 60 subscriptions
+then resumed within 5 and 6 s in two runs, and within 11 s behind one proxy. Chromium's source confirms the cause: `CalculateDelay` in
+services/network/websocket_throttler.cc doubles the delay for each pending handshake, and for each failure per success.
+
+**Rejected** (by reading). Always starting one URL's handshakes together. Sixteen that are pending at a frozen relay would delay every other by 1 to 5 s.
+
+**Cost.** A relay that freezes just after a slow handshake holds up the others behind its proxy for 5 s. The wait in the queue still counts toward a link's
+timeouts, and the case without an outage was not run again.
+
+**Test.** web/subscriber/test/handshake_queue.test.ts.

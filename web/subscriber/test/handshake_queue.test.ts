@@ -48,3 +48,22 @@ test("a probe that the page may not send aborts no handshake", async () => {
 test("turns grow behind a proxy that answers probes itself", async () => {
   assert.ok((await openSlowHandshakes(new HandshakeQueue(() => Promise.resolve()), 900)).length <= 1);
 });
+
+test("the delays that a browser adds to each handshake with a relay overlap, once one has opened", async () => {
+  const queue = new HandshakeQueue(() => Promise.resolve());
+  const pending = new Set<Handshake>();
+  const addHandshake = (url: string): Handshake => {
+    const handshake: Handshake = { url, startHandshake: () => void pending.add(handshake), abortHandshake: () => void pending.delete(handshake) };
+    queue.addHandshake(handshake);
+    return handshake;
+  };
+  const openHandshake = (handshake: Handshake) => (pending.delete(handshake), queue.removeHandshake(handshake, true));
+  const [first, ...others] = ["delayed", "delayed", "delayed"].map(addHandshake);
+  await sleep(600);
+  assert.deepEqual([...pending], [first]);
+  openHandshake(first!);
+  const last = addHandshake("other");
+  assert.deepEqual([...pending], others);
+  others.forEach(openHandshake);
+  assert.deepEqual([...pending], [last]);
+});

@@ -26,10 +26,13 @@ async function sendHttpProbe(url: string, signal: AbortSignal): Promise<void> {
   await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", credentials: "omit", signal });
 }
 
-/** The time for which one handshake is pending. */
+/** The time for which handshakes with one URL are pending. */
 interface Turn {
-  handshake: Handshake;
+  url: string;
+  handshakes: Set<Handshake>;
   startedAt: Time;
+  /** The turn is not aborted sooner. */
+  minDuration: Duration;
   /** The duration of each waiting URL's probe, or undefined while it has no response. */
   probeDurations: Map<string, Duration | undefined>;
   probeController: AbortController;
@@ -61,40 +64,55 @@ export class HandshakeQueue {
       this.abortCounts.delete(handshake.url);
       this.consecutiveAbortCount = 0;
     }
-    if (this.turn?.handshake === handshake) this.endTurn();
+    const { turn } = this;
+    if (turn?.handshakes.delete(handshake) && turn.handshakes.size === 0) {
+      this.endTurn();
+      if (hasOpened && getTime() >= turn.startedAt + minResponseTimeout) this.startConcurrentTurn(turn.url);
+    }
     this.advanceQueue();
   }
 
-  private getAbortCount({ url }: Handshake): number {
+  /**
+   * Follows a slow success. After many failures Chromium delays each handshake by up to maxTurnDuration, and only the
+   * delays of concurrent ones overlap. Many pending handshakes cause that delay too, so other turns have one.
+   */
+  private startConcurrentTurn(url: string): void {
+    const handshakes = [...this.waiting].filter((handshake) => handshake.url === url);
+    if (handshakes.length > 0) this.startTurn(url, handshakes, maxTurnDuration);
+  }
+
+  private getAbortCount({ url }: Handshake | Turn): number {
     return this.abortCounts.get(url) ?? 0;
   }
 
   /** Aborts a handshake only for one whose probe shows that the path does not explain the delay. */
   private advanceQueue(): void {
     const { turn } = this;
-    const candidates = [...this.waiting].filter(({ url }) => url !== turn?.handshake.url).sort((left, right) => this.getAbortCount(left) - this.getAbortCount(right));
+    const candidates = [...this.waiting].filter(({ url }) => url !== turn?.url).sort((left, right) => this.getAbortCount(left) - this.getAbortCount(right));
     this.timer.cancel();
     if (!candidates[0]) return;
-    if (!turn) return this.startTurn(candidates[0]);
-    if (getTime() < turn.startedAt + minResponseTimeout) return this.timer.schedule(turn.startedAt + minResponseTimeout);
+    if (!turn) return this.startTurn(candidates[0].url, [candidates[0]]);
+    if (getTime() < turn.startedAt + turn.minDuration) return this.timer.schedule(turn.startedAt + turn.minDuration);
     for (const { url } of candidates) this.startProbe(turn, url);
     const next = candidates.find(({ url }) => turn.probeDurations.get(url) !== undefined);
     if (!next) return;
     const timeout = Math.max(minResponseTimeout, handshakeToProbeRatio * turn.probeDurations.get(next.url)!);
     const dueAt = turn.startedAt + getBackoff(timeout, this.consecutiveAbortCount, maxTurnDuration);
     if (getTime() < dueAt) return this.timer.schedule(dueAt);
-    turn.handshake.abortHandshake();
-    this.abortCounts.set(turn.handshake.url, this.getAbortCount(turn.handshake) + 1);
+    for (const handshake of turn.handshakes) {
+      handshake.abortHandshake();
+      this.waiting.add(handshake);
+    }
+    this.abortCounts.set(turn.url, this.getAbortCount(turn) + 1);
     this.consecutiveAbortCount++;
-    this.waiting.add(turn.handshake);
     this.endTurn();
-    this.startTurn(next);
+    this.startTurn(next.url, [next]);
   }
 
-  private startTurn(handshake: Handshake): void {
-    this.waiting.delete(handshake);
-    this.turn = { handshake, startedAt: getTime(), probeDurations: new Map(), probeController: new AbortController() };
-    handshake.startHandshake();
+  private startTurn(url: string, handshakes: Handshake[], minDuration = minResponseTimeout): void {
+    for (const handshake of handshakes) this.waiting.delete(handshake);
+    this.turn = { url, handshakes: new Set(handshakes), startedAt: getTime(), minDuration, probeDurations: new Map(), probeController: new AbortController() };
+    for (const handshake of handshakes) handshake.startHandshake();
     this.advanceQueue();
   }
 
