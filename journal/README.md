@@ -130,7 +130,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
-- [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
@@ -155,7 +154,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Honest relays are suspended and unpaid under a flooding cartel](bugs/flood-suspends-honest-relays.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
-- [A page that was short of CPU delivered something else before a rewind](bugs/starved-page-reports-no-rewind-first.md)
 
 ### Fixed
 
@@ -334,6 +332,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
 - [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
+- [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
@@ -357,6 +356,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
 - [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
+- [Three tests of the relay time out on a machine that is short of CPU](bugs/relay-tests-require-throughput.md)
 - [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
 - [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
 - [A sentinel burns an honest relay's pay if its proxy takes 2 s to report a missing route](bugs/repeated-dial-hides-missing-route.md)
@@ -445,6 +445,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A standby's report voids the report of the earlier part of a ledger outage](bugs/standby-report-voids-earlier-service.md)
 - [A standby's confirmed messages vanish without a gap when its relays restart](bugs/standby-run-vanishes.md)
 - [A starting issuer can miss the cached route of a stream that closed while it was down](bugs/starting-issuer-loses-cached-route.md)
+- [A page that was short of CPU delivered something else before a rewind](bugs/starved-page-reports-no-rewind-first.md)
 - [A statement reconciles even when a movement is missing](bugs/statement-hides-missing-movement.md)
 - [`sponsor statement --stream` loses a past period once the name is reused](bugs/statement-loses-reopened-stream.md)
 - [`ledger status` omits a replaced member that still votes](bugs/status-omits-replaced-voter.md)

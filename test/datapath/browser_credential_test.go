@@ -99,7 +99,7 @@ func TestBrowserLeavesAFutureRunOfTheReplacedKey(t *testing.T) {
 	forged := p.publishFutureRun(replacedKey, primary)
 	require.True(t, p.takeDeliveries(1)[0].IsUncertain)
 	p.requirePayloads(forged)
-	p.openPublisherUnknownTo(primary)
+	p.openPublisher()
 	payloads := p.publishBatches(2)
 	p.setRoutes(p.getRoute())
 	gap := p.takeDeliveries(1)[0]

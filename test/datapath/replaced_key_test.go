@@ -19,9 +19,15 @@ import (
 	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
-// publishFutureRun sends target one message of a run that is a year ahead, and returns its payload.
+// publishFutureRun sends target one message of a run that is a year ahead, and returns its payload. The other relays first
+// learn that key is replaced. Otherwise they could fetch the run from target, and the next publisher would continue above it.
 func (n *testNetwork) publishFutureRun(key identity.PrivateKey, target *testRelay) [][]byte {
 	route, network := n.getRoute(), n.ledger.Client.NetworkID()
+	for _, other := range n.relays {
+		if other != target {
+			other.server.SetRoutes([]*apiv1.StreamRoute{route})
+		}
+	}
 	secret, err := payloadkey.NewPublisherSecret(key, n.sponsor.ServiceKey.Public())
 	require.NoError(n.t, err)
 	stream := wiretest.Stream{Key: key, Network: network, Scope: protocol.GetStreamScope(network, route), ID: n.stream}
@@ -41,16 +47,6 @@ func (n *testNetwork) publishFutureRun(key identity.PrivateKey, target *testRela
 	return [][]byte{[]byte("forged")}
 }
 
-// openPublisherUnknownTo gives the ledger's route to every relay but late.
-func (n *testNetwork) openPublisherUnknownTo(late *testRelay) {
-	for _, other := range n.relays {
-		if other != late {
-			other.server.SetRoutes([]*apiv1.StreamRoute{n.getRoute()})
-		}
-	}
-	n.openPublisher()
-}
-
 func TestSubscriberAndRelayLeaveAFutureRunOfTheReplacedKey(t *testing.T) {
 	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
 	subscription, primary := n.subscribe()
@@ -59,7 +55,7 @@ func TestSubscriberAndRelayLeaveAFutureRunOfTheReplacedKey(t *testing.T) {
 	forged := n.publishFutureRun(replacedKey, primary)
 	require.True(t, n.requireGap(subscription).IsUncertain)
 	n.requireMessages(subscription, forged)
-	n.openPublisherUnknownTo(primary)
+	n.openPublisher()
 	payloads := n.publishBatches(2)
 
 	n.setRoutes(n.getRoute())
@@ -75,7 +71,7 @@ func TestPrimaryCannotKeepANewSubscriberOnTheReplacedKey(t *testing.T) {
 	replacedKey := n.publisherConfig.Key
 	n.setNewPublisherKey()
 	n.publishFutureRun(replacedKey, primary)
-	n.openPublisherUnknownTo(primary)
+	n.openPublisher()
 	payloads := n.publishBatches(2)
 	n.waitForIssuersKey()
 
