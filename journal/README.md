@@ -114,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
+- [Closing a stream voids the receipts of its last epoch, so a dropper keeps that pay](bugs/closed-stream-voids-receipts.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
@@ -124,6 +125,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [`stream import` funds a second stream when an existing name ends with a space](bugs/import-duplicates-padded-name.md)
+- [One issuer that is cut off from the ledger makes its share of the jurors abstain, so cases expire](bugs/issuer-without-ledger-blocks-jurors.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
@@ -138,8 +140,10 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A replaced publisher that resumes takes the newer streams from its standby](bugs/resumed-publisher-takes-new-stream.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
+- [A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too](bugs/sentinel-without-proxy-stops-audit.md)
 - [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [With short epochs, one silent issuer makes every jury on a record expire](bugs/silent-issuer-expires-short-juries.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
