@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -58,7 +60,8 @@ func TestSponsorDaemonsAndPublishersStartWhileSharedWatchSlotsAreFull(t *testing
 
 func TestFundedKeysDownloadWhileSharedExportSlotsAreFull(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Start(t, ledgertest.Config{})
+	// Rounds of 1 s leave the CPU to the downloads: under the race detector, the default rounds take half a core.
+	cluster := ledgertest.Start(t, ledgertest.Config{EpochLength: 80 * time.Second})
 	relay := cluster.AddRelay("127.0.0.1:1", 1000)
 	// The history must exceed the flow control window, so that an export without a reader stays open.
 	for range 24 {
@@ -68,11 +71,21 @@ func TestFundedKeysDownloadWhileSharedExportSlotsAreFull(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(cluster.NewContext())
 	defer cancel()
-	cluster.WaitUntil("anonymous exports hold every shared slot", func() bool {
-		stream, err := newRawClient(cluster, 1).Export(ctx, &apiv1.ExportRequest{})
-		require.NoError(t, err)
-		return !stream.Receive() && connect.CodeOf(stream.Err()) == connect.CodeResourceExhausted
-	})
+	// Each export waits for a checkpoint. Concurrent ones share it, so that none stalls past its timeout before the last starts.
+	const sharedSlotCount = 4
+	var refusalCount atomic.Int64
+	var exports sync.WaitGroup
+	for range sharedSlotCount + 1 {
+		anonymous := newRawClient(cluster, 1)
+		exports.Go(func() {
+			if stream, err := anonymous.Export(ctx, &apiv1.ExportRequest{}); assert.NoError(t, err) && !stream.Receive() {
+				assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.Err()), stream.Err())
+				refusalCount.Add(1)
+			}
+		})
+	}
+	exports.Wait()
+	require.EqualValues(t, 1, refusalCount.Load())
 	// A generated client does not retry until a stalled export has timed out.
 	newKeyedClient := func(key identity.PrivateKey) apiv1connect.LedgerServiceClient {
 		certificate, err := transport.NewCertificate(key)
