@@ -32,3 +32,26 @@ Byzantine agreement need not be members. If members signed only a seal that over
 drawn earlier, had countersigned, three members would tolerate a crash and a liar within the 15% bound. The beacon would then
 stop whenever a third of those relays is unreachable. No fix without a new assumption or such a cost was found. The argument on
 retired keys holds.
+
+**The impossibility, exactly.** No rules version, and no other protocol, has all four of these properties with 3, 5 or 7 members. Each is promised.
+
+1. *Any majority suffices.* A majority completes rounds while nobody else answers, since the others may have crashed.
+2. *Messages may be delayed* for any time ([threat model](../../docs/threat-model.md)).
+3. *No prediction.* No member knows a round's value while it can still change the round's inputs, such as its cases.
+4. *No bias.* No member changes the distribution of the value in the history that continues.
+
+Take two majorities A and B that share only the member m, and delay all messages between their other members. m runs two unmodified nodes from one copy of its state,
+one in each. Each side then has exactly the inputs of a run in which the rest have crashed, so by 1 each completes the next round. m lets A finish first, and learns its value a.
+Only then does it let B begin, with any transactions that it likes, and learns b. If b always equals a, m knew b before it chose B's inputs, against 3. Otherwise m has two values.
+It stops its node on the side that it likes less, and by 1 the other side continues, against 4. The export is that of a run with crashes only, so no verifier can refuse it.
+The argument uses no property of Raft, of the signature or of the signed message.
+
+| attempt, by reasoning | why it fails |
+|---|---|
+| Sign only the round, or the previous value | b equals a, which breaks 3. A restored ledger would also repeat values |
+| Commit to contributions before revealing them; draw from a later round; a verifiable delay function | Each side still completes alone, and m waits for both |
+| Need every member's share, or over two thirds of them | Breaks 1: with three members, one crash stops juries and the replacement of dead relays |
+| Echo the seal, and sign after all echoes or a timeout | Holds only without 2. An unsigned echo also cannot tell a lying leader from a follower that has diverged, so one bad release could stop the beacon |
+| Let relays countersign the seal | Breaks 1, at the time when dead relays must be replaced |
+
+The design's fault model has ledger nodes that do not lie, and within it all four hold.
