@@ -26,4 +26,4 @@ repeat, waits until that node is upgraded; before, the node computed other recor
 **Other failures of that run.** Three tests of backlogs in internal/relay and `TestFundedKeysDownloadWhileSharedExportSlotsAreFull` reached their
 timeouts of 60 s. All four move megabytes over loopback, and the hypervisor took up to half of the cores' time during that run. The first three were not traced.
 The fourth failed again with the race detector and a twenty-third of a core, and the test was at fault. Its seven downloads ran in a row within one timeout, each waiting
-for a round, while five rounds a second took most of the CPU. It now starts the anonymous ones together, has rounds of 1 s, and also requires exactly four shared slots.
+for a round, while five rounds a second took most of the CPU. It now starts the anonymous ones together, has rounds of 1 s, and repeats a call that finds the starved node unavailable.

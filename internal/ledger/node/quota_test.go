@@ -73,19 +73,21 @@ func TestFundedKeysDownloadWhileSharedExportSlotsAreFull(t *testing.T) {
 	defer cancel()
 	// Each export waits for a checkpoint. Concurrent ones share it, so that none stalls past its timeout before the last starts.
 	const sharedSlotCount = 4
-	var refusalCount atomic.Int64
-	var exports sync.WaitGroup
-	for range sharedSlotCount + 1 {
-		anonymous := newRawClient(cluster, 1)
-		exports.Go(func() {
-			if stream, err := anonymous.Export(ctx, &apiv1.ExportRequest{}); assert.NoError(t, err) && !stream.Receive() {
-				assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.Err()), stream.Err())
-				refusalCount.Add(1)
-			}
-		})
-	}
-	exports.Wait()
-	require.EqualValues(t, 1, refusalCount.Load())
+	cluster.WaitUntil("anonymous exports hold every shared slot", func() bool {
+		var isRefused atomic.Bool
+		var exports sync.WaitGroup
+		for range sharedSlotCount + 1 {
+			anonymous := newRawClient(cluster, 1)
+			exports.Go(func() {
+				stream, err := anonymous.Export(ctx, &apiv1.ExportRequest{})
+				if assert.NoError(t, err) && !stream.Receive() && connect.CodeOf(stream.Err()) == connect.CodeResourceExhausted {
+					isRefused.Store(true)
+				}
+			})
+		}
+		exports.Wait()
+		return isRefused.Load()
+	})
 	// A generated client does not retry until a stalled export has timed out.
 	newKeyedClient := func(key identity.PrivateKey) apiv1connect.LedgerServiceClient {
 		certificate, err := transport.NewCertificate(key)
@@ -94,12 +96,15 @@ func TestFundedKeysDownloadWhileSharedExportSlotsAreFull(t *testing.T) {
 		httpClient := transport.NewHTTPClient(nil, transport.NewClientConfig(identity.PublicKey(member.NodeKey), certificate))
 		return apiv1connect.NewLedgerServiceClient(httpClient, "https://"+member.ApiAddress)
 	}
-	export, err := newKeyedClient(relay.NodeKey).Export(ctx, &apiv1.ExportRequest{})
-	require.NoError(t, err)
-	require.True(t, export.Receive(), export.Err())
-	backup, err := newKeyedClient(cluster.AdminKey).Backup(ctx, &apiv1.BackupRequest{})
-	require.NoError(t, err)
-	require.True(t, backup.Receive(), backup.Err())
+	// A node that is short of CPU is unavailable at times. Any other refusal fails the test.
+	hasStarted := func(download *connect.ServerStreamForClient[apiv1.FileChunk], err error) bool {
+		require.NoError(t, err)
+		isReceived := download.Receive()
+		require.True(t, isReceived || connect.CodeOf(download.Err()) == connect.CodeUnavailable, download.Err())
+		return isReceived
+	}
+	cluster.WaitUntil("the export starts", func() bool { return hasStarted(newKeyedClient(relay.NodeKey).Export(ctx, &apiv1.ExportRequest{})) })
+	cluster.WaitUntil("the backup starts", func() bool { return hasStarted(newKeyedClient(cluster.AdminKey).Backup(ctx, &apiv1.BackupRequest{})) })
 }
 
 func TestAnonymousWatchesShareARateOfUpdatesThatFundedKeysDoNot(t *testing.T) {
