@@ -47,6 +47,8 @@ type lossState struct {
 	// currentAt is when the primary's feed was last current. It is zero once the subscriber's own path or the publisher
 	// may explain the silence since then: after a pause, a late frame or a failure of a backup.
 	currentAt time.Time
+	// disconnectedAt is when the primary's last link failed. It is zero once another one has been current.
+	disconnectedAt time.Time
 }
 
 // GetService returns what a receipt says about relay. Only the primary owes deliveries.
@@ -71,12 +73,24 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 	s.loss.lastFault = cmp.Or(fault, s.loss.lastFault)
 	if event.Kind == LinkFrame && s.relays[0].link.IsCurrent() {
 		s.loss.currentAt = s.now
+		s.excuseRedialDelay()
 	} else if fault == FaultLate {
 		s.loss.currentAt = time.Time{}
+	}
+	if fault == FaultDisconnected {
+		s.loss.disconnectedAt = s.now
 	}
 	isOldGap := fault == FaultDeclaredGap && event.Header.Previous.Sequence <= s.relays[0].link.backlogUntil
 	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate && !isOldGap {
 		s.loss.omittedUntil, s.loss.omissionFault = event.Header.Previous.Sequence, fault
+	}
+}
+
+// excuseRedialDelay follows the primary's recovery. It may have returned at the start of the subscriber's last backoff.
+func (s *Subscription) excuseRedialDelay() {
+	if primary := s.relays[0]; !s.loss.disconnectedAt.IsZero() {
+		s.loss.policy.ExcusePeriod(s.loss.disconnectedAt, primary.dialedAt.Add(primary.link.responseTimeout))
+		s.loss.disconnectedAt = time.Time{}
 	}
 }
 

@@ -80,6 +80,13 @@ func (p *LossPolicy) ExtendOutage(now time.Time) {
 	}
 }
 
+// ExcusePeriod removes the time from start to end from the duration of the epoch's last outage.
+func (p *LossPolicy) ExcusePeriod(start, end time.Time) {
+	if duration := &p.currentOutage.duration; *duration > 0 {
+		*duration -= max(0, min(*duration, p.outageSeenAt.Sub(start))-max(0, p.outageSeenAt.Sub(end)))
+	}
+}
+
 // RecordLoss counts batches, of messageCount messages in all, that the primary lacked because of fault and a backup
 // delivered. It returns true when a report is due; a caller that holds a report right then calls TakeReport.
 // now may precede the time of an earlier call.

@@ -46,6 +46,8 @@ export class LossState {
   lostUntil: Sequence = 0n;
   /** When the primary's feed was last current. Undefined after a pause, a late frame or a failure of a backup. */
   currentAt: Time | undefined;
+  /** When the primary's last link failed. Undefined once another one has been current. */
+  disconnectedAt: Time | undefined;
 
   constructor(
     core: Core,
@@ -70,9 +72,13 @@ export function startLossRecord(core: Core, primary: RelayId): void {
 }
 
 /** Leaves out a declared gap in the feed's backlog, which may precede the relay's assignment. */
-export function recordPrimaryFault({ loss, now, primary }: Core, event: LinkEvent, fault: Fault): void {
-  if (event.kind === LinkEventKind.Frame && primary.link!.isCurrent) loss.currentAt = now;
-  else if (fault === Fault.Late) loss.currentAt = undefined;
+export function recordPrimaryFault(core: Core, event: LinkEvent, fault: Fault): void {
+  const { loss, now, primary } = core;
+  if (event.kind === LinkEventKind.Frame && primary.link!.isCurrent) {
+    loss.currentAt = now;
+    excuseRedialDelay(core);
+  } else if (fault === Fault.Late) loss.currentAt = undefined;
+  if (fault === Fault.Disconnected) loss.disconnectedAt = now;
   if (fault === Fault.None) return;
   loss.lastFault = fault;
   if (event.kind === LinkEventKind.Frame && fault !== Fault.Late) {
@@ -80,6 +86,13 @@ export function recordPrimaryFault({ loss, now, primary }: Core, event: LinkEven
     loss.omittedUntil = event.header.previous.sequence;
     loss.omissionFault = fault;
   }
+}
+
+/** Follows the primary's recovery. It may have returned at the start of the subscriber's last backoff. */
+function excuseRedialDelay({ loss, primary }: Core): void {
+  if (loss.disconnectedAt === undefined) return;
+  loss.policy.excusePeriod(loss.disconnectedAt, primary.dialedAt + primary.link!.responseTimeout);
+  loss.disconnectedAt = undefined;
 }
 
 /**

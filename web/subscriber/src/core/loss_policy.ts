@@ -98,6 +98,13 @@ export class LossPolicy {
     this.outageSeenAt = now;
   }
 
+  /** Removes the time from start to end from the duration of the epoch's last outage. */
+  excusePeriod(start: Time, end: Time): void {
+    const { currentOutage, outageSeenAt } = this;
+    if (outageSeenAt === undefined) return;
+    currentOutage.duration -= Math.max(0, Math.min(currentOutage.duration, outageSeenAt - start) - Math.max(0, outageSeenAt - end));
+  }
+
   /** Counts a batch that the primary lacked and a backup delivered. Returns true when a report is due. */
   recordLoss(now: Time, messageCount: number, fault: Fault): boolean {
     this.countBatch(now);

@@ -1,0 +1,56 @@
+package subscribercore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+)
+
+// claimOutage returns the outage time that the subscriber claims in epochs 1 and 2, for a primary that fails from start to end.
+func claimOutage(t *testing.T, failure behavior, streamDeadline, start, end time.Duration) (claimed [2]time.Duration) {
+	const interval = 100 * time.Millisecond
+	m := newModel(t, 1, 5)
+	m.route.Deadline = streamDeadline
+	m.subscribe(Config{})
+	m.publishBatches(int(origin.Add(start).Sub(m.now)/interval), interval)
+	m.relays[0].setBehavior(failure)
+	m.publishBatches(int((end-start)/interval), interval)
+	m.relays[0].setBehavior(behavior{})
+	m.publishBatches(int(time.Minute/interval), interval)
+	m.step(Event{Kind: EventClose})
+	for _, step := range m.steps {
+		for _, action := range step.actions {
+			if action.Kind == ActionClaim {
+				claimed[action.Claim.Epoch-1] += action.Claim.Loss.OutageTime
+			}
+		}
+	}
+	return claimed
+}
+
+func TestLastRedialDelayIsNoOutageOfThePrimary(t *testing.T) {
+	const shortDeadline, firstPart = 500 * time.Millisecond, 15 * time.Second
+	for lastPart := time.Second; lastPart < 12*time.Second; lastPart += 1300 * time.Millisecond {
+		downtime := firstPart + lastPart
+		claimed := claimOutage(t, behavior{isDown: true}, shortDeadline, time.Minute, time.Minute+downtime)
+		require.LessOrEqual(t, claimed[0], downtime)
+		require.GreaterOrEqual(t, claimed[0], downtime-shortDeadline-maxRedialDelay)
+
+		claimed = claimOutage(t, behavior{isDown: true}, deadline, epochLength-firstPart, epochLength+lastPart)
+		require.Equal(t, firstPart-deadline, claimed[0])
+		require.LessOrEqual(t, claimed[1], lastPart)
+	}
+}
+
+func TestUnansweredDialIsNoOutageOfAPrimaryThatHasReturned(t *testing.T) {
+	const downtime = 23400 * time.Millisecond
+	var violation error
+	if claimed := claimOutage(t, behavior{isFrozen: true}, 500*time.Millisecond, time.Minute, time.Minute+downtime); claimed[0] > downtime {
+		violation = fmt.Errorf("the claimed outage is %v, expected at most %v", claimed[0], downtime)
+	}
+	expectedfailure.Require(t, "redial-delay-counts-as-outage", violation)
+}
