@@ -23,7 +23,7 @@ const (
 
 // requestKeyFlag belongs to each command that would move money a second time if it were repeated.
 type requestKeyFlag struct {
-	RequestKey string `placeholder:"TEXT" help:"Idempotency key: for 50 minutes from its first use, a repeat with the same key returns the first result."`
+	RequestKey *string `placeholder:"TEXT" help:"Idempotency key: for 50 minutes from its first use, a repeat with the same key returns the first result."`
 }
 
 // parseExpiry returns false for a key that the user chose.
@@ -36,19 +36,23 @@ func parseExpiry(requestKey string) (expiry time.Time, isGenerated bool) {
 // submitOnce submits the action that prepareAction returns. It names the request key when the outcome is unknown, so
 // that the user can retry without paying twice.
 func (f requestKeyFlag) submitOnce(s *session, prepareAction func() (identity.PrivateKey, transaction.Action, error)) error {
-	expiry, isRetry := time.Now().Add(requestLifetime), f.RequestKey != ""
-	if !isRetry {
-		f.RequestKey = rand.Text() + expirySeparator + expiry.UTC().Format(expiryLayout)
+	expiry, isRetry := time.Now().Add(requestLifetime), f.RequestKey != nil
+	requestKey := rand.Text() + expirySeparator + expiry.UTC().Format(expiryLayout)
+	if isRetry {
+		requestKey = *f.RequestKey
+	}
+	if requestKey == "" {
+		return newUsageError("--request-key is empty, expected a text that identifies the payment")
 	}
 	deadline := fmt.Sprintf("and let the retry end within %v of this key's first use", requestLifetime)
-	keyExpiry, isGenerated := parseExpiry(f.RequestKey)
+	keyExpiry, isGenerated := parseExpiry(requestKey)
 	if isGenerated {
 		expiry, deadline = keyExpiry, "before "+keyExpiry.Format(time.RFC3339)
 	}
 	signer, action, err := prepareAction()
 	if err == nil {
 		body := transaction.NewBody(action)
-		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(f.RequestKey), expiry.UnixMilli()
+		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(requestKey), expiry.UnixMilli()
 		_, err = s.submitBody(signer, body)
 	}
 	switch {
@@ -56,9 +60,9 @@ func (f requestKeyFlag) submitOnce(s *session, prepareAction func() (identity.Pr
 		return nil
 	case isRetry && isGenerated && client.GetRejectionCode(err) == transaction.Expired:
 		return newUsageError("request key %q expired at %s, and the ledger no longer knows whether an earlier attempt was applied: "+
-			"check `account movements` before you repeat the command without the key (%s)", f.RequestKey, expiry.Format(time.RFC3339), err.Error())
+			"check `account movements` before you repeat the command without the key (%s)", requestKey, expiry.Format(time.RFC3339), err.Error())
 	case s.ctx.Err() != nil || getExitCode(err) == exitUnavailable:
-		return fmt.Errorf("%w\nThe transaction may still be applied. To retry without paying twice, add --request-key %q %s", err, f.RequestKey, deadline)
+		return fmt.Errorf("%w\nThe transaction may still be applied. To retry without paying twice, add --request-key %q %s", err, requestKey, deadline)
 	}
 	return err
 }

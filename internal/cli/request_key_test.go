@@ -140,3 +140,17 @@ func TestRetriesKeepTheDeadlineOfTheirRequestKey(t *testing.T) {
 	require.Contains(t, refused.error, "no longer knows whether an earlier attempt was applied")
 	require.Equal(t, received, f.getBalance(recipient))
 }
+
+func TestEmptyRequestKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	f.mustRun("stream", "create", "quotes", "--pay-per-epoch", "5", "--funding", "5")
+	for _, command := range []string{
+		"account transfer --amount 5 --from " + f.getPath("sponsor.key") + " --to " + f.AdminKey.Public().String(),
+		"stream top-up quotes 5", "relay add-stake 5 --relay-id 1", "relay reduce-stake 5 --relay-id 1",
+	} {
+		outcome := f.run(append(strings.Fields(command), "--request-key", "")...)
+		require.Equal(t, 2, outcome.exitCode, command)
+		require.Contains(t, outcome.error, "--request-key is empty", command)
+	}
+}

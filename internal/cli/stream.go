@@ -115,7 +115,7 @@ func (c *streamTopUpCommand) Run(s *session) error {
 		key, action.StreamId, err = c.findOwnStream(s)
 		return key, action, err
 	})
-	if c.RequestKey != "" && client.GetRejectionCode(err) == transaction.Conflict {
+	if c.RequestKey != nil && client.GetRejectionCode(err) == transaction.Conflict {
 		action.StreamId, err = c.findEarlierTopUp(s, key, err)
 	}
 	if err != nil {
@@ -139,7 +139,7 @@ func (c *streamTopUpCommand) findEarlierTopUp(s *session, key identity.PrivateKe
 		}
 		// An expired copy is never applied, and only reads the first result.
 		body := transaction.NewBody(&apiv1.TopUpStream{StreamId: stream.Id, Amount: c.Amount})
-		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(c.RequestKey), 1
+		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(*c.RequestKey), 1
 		if _, err := s.submitBody(key, body); client.GetRejectionCode(err) != transaction.Conflict {
 			return stream.Id, err
 		}

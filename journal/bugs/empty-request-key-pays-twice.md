@@ -1,6 +1,6 @@
 # A payment that is repeated with an empty `--request-key` is applied twice
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the commands and books.
 
@@ -9,4 +9,8 @@ Status: open
 **Cause.** `submitOnce` (internal/cli/request_key.go) cannot tell an empty key from an absent flag, and generates a new key for each call.
 `stream top-up`, `relay add-stake` and `relay reduce-stake` use it too.
 
-**Test.** [empty-request-key-pays-twice.sh](../../test/reproductions/tools/empty-request-key-pays-twice.sh).
+**Fix.** An empty key exits with 2.
+
+**Cost.** A script that passed an empty key for none must omit the flag.
+
+**Test.** `TestEmptyRequestKeyIsRefused` in internal/cli.
