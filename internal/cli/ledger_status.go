@@ -58,9 +58,15 @@ type ledgerStatusCommand struct{ listFlags }
 
 func (c *ledgerStatusCommand) Run(s *session) error {
 	// A successful query makes the client adopt the current members. Without a majority the configured ones serve.
-	s.Timeout = min(s.Timeout, nodeStatusTimeout)
+	fullTimeout := s.Timeout
+	s.Timeout = min(fullTimeout, nodeStatusTimeout)
 	_, majorityErr := s.getNetwork()
 	answers, err := s.queryLedgerNodes()
+	if majorityErr != nil && slices.ContainsFunc(answers, func(answer *nodeAnswer) bool { return answer.status.GetServing() }) {
+		s.Timeout = fullTimeout // The query had no time to fail over from a silent node.
+		_, majorityErr = s.getNetwork()
+		answers, err = s.queryLedgerNodes()
+	}
 	if err != nil {
 		return err
 	}

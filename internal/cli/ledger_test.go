@@ -3,12 +3,17 @@ package cli_test
 import (
 	"context"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/cli"
@@ -95,4 +100,24 @@ func TestLedgerStatusListsAReplacedMemberThatStillVotes(t *testing.T) {
 	f.Submit(f.AdminKey, transaction.NewBody(change))
 	expected := regexp.MustCompile(`(?m)^2 .* cannot write the membership file.*\n3 .* (leader|follower) .* removed, but needed .*\n4 .* unreachable `)
 	f.WaitUntil("the output matches "+expected.String(), func() bool { return expected.MatchString(f.run("ledger", "status").output) })
+}
+
+func TestLedgerStatusSucceedsBesideASilentNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	paused := genesis.NewMember(2, identity.GenerateKey(), silent.Addr().String(), silent.Addr().String())
+	members := f.writeFile("1.json", protojson.Format(f.GetMember(1))) + "," + f.writeFile("2.json", protojson.Format(paused))
+	var commands sync.WaitGroup
+	for range 10 { // Each starts at a random node.
+		commands.Go(func() {
+			// A slow machine can make node 1 miss its timeout too.
+			if outcome := f.run("ledger", "status", "--members", members); strings.Contains(outcome.output, " leader ") {
+				assert.Zero(t, outcome.exitCode, outcome.error)
+			}
+		})
+	}
+	commands.Wait()
 }

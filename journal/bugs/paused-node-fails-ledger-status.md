@@ -1,6 +1,6 @@
 # `ledger status` reports an outage beside one paused node
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools.
 
@@ -12,4 +12,8 @@ refuses connections, causes neither.
 client's timeout for one attempt, so a call that starts at a silent node never fails over. The command then neither adopts the current
 members nor lists removed participants, and returns that error although the nodes' own answers show a serving majority.
 
-**Test.** [paused-node-fails-ledger-status.sh](../../test/reproductions/tools/paused-node-fails-ledger-status.sh).
+**Fix.** If the query fails although a node serves, the command repeats it with the whole `--timeout`.
+
+**Cost.** Such a call takes 12 s. A node that serves but refuses the query, as a fork does, makes it wait for `--timeout`.
+
+**Test.** `TestLedgerStatusSucceedsBesideASilentNode` in internal/cli.
