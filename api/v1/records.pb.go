@@ -2254,8 +2254,10 @@ type Payment struct {
 	UnpaidMs int64 `protobuf:"varint,4,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
 	// Rules 3. Unpaid time of earlier epochs, whose settlements left it undecided. No unpaid_ms includes it.
 	CarriedUnpaidMs int64 `protobuf:"varint,20,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Rules 3. Time in the epoch that neither amount nor unpaid_ms includes, because a keepalive can still decide it.
+	UndecidedMs   int64 `protobuf:"varint,21,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
@@ -2319,6 +2321,13 @@ func (x *Payment) GetUnpaidMs() int64 {
 func (x *Payment) GetCarriedUnpaidMs() int64 {
 	if x != nil {
 		return x.CarriedUnpaidMs
+	}
+	return 0
+}
+
+func (x *Payment) GetUndecidedMs() int64 {
+	if x != nil {
+		return x.UndecidedMs
 	}
 	return 0
 }
@@ -2665,13 +2674,14 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\runobserved_ms\x18\b \x01(\x03R\funobservedMs\x12\x1a\n" +
 	"\babridged\x18\t \x01(\bR\babridged\x120\n" +
 	"\x14deliveries_per_epoch\x18\n" +
-	" \x01(\x04R\x12deliveriesPerEpoch\"\x99\x01\n" +
+	" \x01(\x04R\x12deliveriesPerEpoch\"\xbc\x01\n" +
 	"\aPayment\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\x12\x1b\n" +
 	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\x12*\n" +
-	"\x11carried_unpaid_ms\x18\x14 \x01(\x03R\x0fcarriedUnpaidMs\"\xef\x02\n" +
+	"\x11carried_unpaid_ms\x18\x14 \x01(\x03R\x0fcarriedUnpaidMs\x12!\n" +
+	"\fundecided_ms\x18\x15 \x01(\x03R\vundecidedMs\"\xef\x02\n" +
 	"\fStreamCharge\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1c\n" +

@@ -632,6 +632,7 @@ func (m *Payment) CloneVT() *Payment {
 	r.Held = m.Held
 	r.UnpaidMs = m.UnpaidMs
 	r.CarriedUnpaidMs = m.CarriedUnpaidMs
+	r.UndecidedMs = m.UndecidedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1625,6 +1626,9 @@ func (this *Payment) EqualVT(that *Payment) bool {
 		return false
 	}
 	if this.CarriedUnpaidMs != that.CarriedUnpaidMs {
+		return false
+	}
+	if this.UndecidedMs != that.UndecidedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3475,6 +3479,13 @@ func (m *Payment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndecidedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndecidedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.CarriedUnpaidMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CarriedUnpaidMs))
 		i--
@@ -4418,6 +4429,9 @@ func (m *Payment) SizeVT() (n int) {
 	}
 	if m.CarriedUnpaidMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CarriedUnpaidMs))
+	}
+	if m.UndecidedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndecidedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9668,6 +9682,25 @@ func (m *Payment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CarriedUnpaidMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndecidedMs", wireType)
+			}
+			m.UndecidedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndecidedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

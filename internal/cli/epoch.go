@@ -57,7 +57,8 @@ func (c *epochShowCommand) Run(s *session) error {
 		return err
 	}
 	return c.printList(s, output.IterateRecords(describeAll(settlement.Payments, func(payment *apiv1.Payment) output.Record {
-		return output.NewRecord("relay_id", payment.RelayId).Add("amount", payment.Amount).Add("held_for_case", payment.Held).Add("unpaid_ms", payment.UnpaidMs)
+		return output.NewRecord("relay_id", payment.RelayId).Add("amount", payment.Amount).Add("held_for_case", payment.Held).Add("unpaid_ms", payment.UnpaidMs).
+			Add("undecided_ms", payment.UndecidedMs).Add("carried_unpaid_ms", payment.CarriedUnpaidMs)
 	})))
 }
 

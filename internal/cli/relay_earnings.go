@@ -70,7 +70,9 @@ func describeEarning(earning *apiv1.Earning) []output.Record {
 		Add("withheld", earning.WithheldAmount).
 		Add("downtime_deduction", earning.DowntimeAmount).
 		Add("forfeited", earning.ForfeitedAmount).
-		Add("reasons", strings.Join(figures.ExplainEarning(earning), "; "))}
+		Add("reasons", strings.Join(figures.ExplainEarning(earning), "; ")).
+		Add("undecided_ms", earning.Payment.GetUndecidedMs()).
+		Add("carried_unpaid_ms", earning.Payment.GetCarriedUnpaidMs())}
 }
 
 // itemizeEarning returns lines that add up to the net amount.

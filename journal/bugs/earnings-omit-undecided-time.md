@@ -1,6 +1,6 @@
 # `relay earnings` gives no reason for an epoch that ends in a relay's silence
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the commands and books.
 
@@ -12,4 +12,8 @@ The second release paid that epoch in full.
 `ExplainEarning` (internal/figures/relay.go) has nothing to name. `relay earnings` and `epoch show` also lack a column for the next
 payment's `carried_unpaid_ms`. By the code, a relay that returns within the grace gets no reason in either epoch.
 
-**Test.** [earnings-omit-undecided-time.sh](../../test/reproductions/tools/earnings-omit-undecided-time.sh).
+**Fix.** Under rules 3 a payment has `undecided_ms`, which is a reason. Both commands print it and `carried_unpaid_ms`.
+
+**Cost.** One field, and two more columns.
+
+**Test.** `TestPaymentStatesItsUndecidedTime` in internal/ledger/state.

@@ -97,10 +97,12 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 			r.RoundingLoss = builder.roundingLosses[r.Record.Id]
 		}
 		s.payRelay(r, amount)
-		if amount > 0 || r.UnpaidMs+r.CarriedUnpaidMs > 0 && r.Record.Status != statusEjected {
+		if undecidedMs := s.sumUndecidedMs(r); amount > 0 || r.UnpaidMs+r.CarriedUnpaidMs+undecidedMs > 0 && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
-			settlement.Payments = append(settlement.Payments,
-				&apiv1.Payment{RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0, UnpaidMs: r.UnpaidMs, CarriedUnpaidMs: r.CarriedUnpaidMs})
+			settlement.Payments = append(settlement.Payments, &apiv1.Payment{
+				RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0,
+				UnpaidMs: r.UnpaidMs, CarriedUnpaidMs: r.CarriedUnpaidMs, UndecidedMs: undecidedMs,
+			})
 		}
 	}
 	s.deductFromLatePay(builder.latePays)

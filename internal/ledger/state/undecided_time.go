@@ -177,11 +177,19 @@ func (s *State) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime) 
 // carryUndecidedTime runs at the end of an epoch. Until the time is paid, it offsets claims as unpaid time does.
 func (s *State) carryUndecidedTime(r *relay) {
 	r.ExcusedTime = s.creditTimeWithin(r, r.ExcusedTime, 0, s.getUnpaidStartMs(r))
+	if undecidedMs := s.sumUndecidedMs(r); undecidedMs > 0 {
+		s.ensureEpochPay(r).UnpaidMs += undecidedMs
+	}
+}
+
+// sumUndecidedMs returns the relay's undecided time in the current epoch.
+func (s *State) sumUndecidedMs(r *relay) (undecidedMs int64) {
 	for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 		if undecided.Epoch == s.header.Epoch {
-			s.ensureEpochPay(r).UnpaidMs += undecided.Period.EndMs - undecided.Period.StartMs
+			undecidedMs += undecided.Period.EndMs - undecided.Period.StartMs
 		}
 	}
+	return undecidedMs
 }
 
 // findUndecidedStreams returns the IDs of the streams whose deposits may still have to pay undecided time.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -100,5 +101,17 @@ func TestEpochEndMakesNoLateRoundUnobserved(t *testing.T) {
 		network.SealAndReveal(network.GetTime().Add(30 * time.Second))
 		network.AdvanceEpochs(3 - int(network.GetEpoch()))
 		require.EqualValues(t, 2*600, network.GetRelay(1).TotalPaid, "start %v", start)
+	}
+}
+
+func TestPaymentStatesItsUndecidedTime(t *testing.T) {
+	for _, outageLength := range []time.Duration{26 * time.Second, time.Minute} {
+		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network.AdvanceTime(epochLength - 24*time.Second)
+		runOutage(network, outageLength, 1)
+		payment := getPayment(network.ListSettlements()[0], 1)
+		require.Positive(t, payment.UndecidedMs)
+		require.Equal(t, epochLength.Milliseconds(), 1000*int64(payment.Amount)+payment.UnpaidMs+payment.UndecidedMs)
+		require.Len(t, figures.ExplainEarning(&apiv1.Earning{Payment: payment}), 1)
 	}
 }
