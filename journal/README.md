@@ -119,8 +119,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [`relay earnings` gives no reason for an epoch that ends in a relay's silence](bugs/earnings-omit-undecided-time.md)
-- [A payment that is repeated with an empty `--request-key` is applied twice](bugs/empty-request-key-pays-twice.md)
 - [A refusing relay loses its pay but keeps its streams if a fifth or more of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -133,9 +131,9 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
-- [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A replaced publisher that resumes takes the newer streams from its standby](bugs/resumed-publisher-takes-new-stream.md)
@@ -211,9 +209,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher that started earlier stops its standby when a partition ends](bugs/earlier-publisher-supersedes-standby.md)
 - [Stake could be withdrawn after little more than three epochs](bugs/early-withdrawal.md)
 - [`relay earnings` gave no reason when a stream's deposit was empty](bugs/earnings-hide-empty-deposit.md)
+- [`relay earnings` gives no reason for an epoch that ends in a relay's silence](bugs/earnings-omit-undecided-time.md)
 - [`subscribe` renews with no token while its token file is rewritten](bugs/emptied-token-file-replaces-token.md)
 - [An issuer without `token_audience` admits a token for another audience](bugs/empty-audience-accepted.md)
 - [An empty path setting means the working directory](bugs/empty-path-selects-working-directory.md)
+- [A payment that is repeated with an empty `--request-key` is applied twice](bugs/empty-request-key-pays-twice.md)
 - [An epoch's end makes the rest of a late round unobserved](bugs/epoch-end-makes-late-round-unobserved.md)
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
 - [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
@@ -340,6 +340,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
+- [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
