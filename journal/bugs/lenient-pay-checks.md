@@ -112,8 +112,11 @@ Two limits remain, and neither is new. After a late round with a ledger fault, a
 
 Four networks with 30 faults each then showed [return-before-late-round-is-unpaid](return-before-late-round-is-unpaid.md), [late-round-lengthens-paid-stop](late-round-lengthens-paid-stop.md), and two violations that nothing excuses:
 
-- A relay returned with an old disk while the three founders were wiped and cut off, and was unpaid for 5.3 s more than its downtime, until they were back. It probably knew no other member.
-- Receipts claimed an outage of 513 ms in an epoch with 257 ms of paid downtime, and cost 21 units too many. This was not traced.
+- A relay returned with an old disk while the three founders were wiped and cut off, and was unpaid for 5.3 s more than its downtime, until they were back. The check was wrong: neither that disk nor the
+  relay's settings named another member. A run that forced it had 3.5 s too many, and none for a relay with its own disk. The downtime of such a relay now lasts until a founder answers
+  (`TestDowntimeLastsUntilANodeThatTheRelayKnowsAnswers`).
+- Receipts claimed an outage of 513 ms in an epoch with 257 ms of paid downtime, and cost 21 units too many. The excess is within the subscriber's backoff of 0.5 s, and its model
+  shows the same in the last epoch of a long outage: [redial-delay-counts-as-outage](redial-delay-counts-as-outage.md). The claim of 4.7 s above has that shape too, but its excess also needs a slow dial.
 
 **Fifth independent check**, of the excuses for those two bugs. `Check` reports all 11 planted violations, so `make robustness` is as strict as before. The short run is weaker:
 it logs five of them, on which it used to fail.

@@ -95,6 +95,7 @@ func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string,
 	}
 	end := r.startFault(name, relay.Name)
 	var stoppedUntil time.Duration
+	var maxKnownNodeID uint64
 	var err error
 	switch kind {
 	case "pause":
@@ -111,9 +112,12 @@ func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string,
 		stoppedUntil, err = r.restartRelay(ctx, relay, duration, cluster.DiskIntact)
 	default:
 		stoppedUntil, err = r.restartRelay(ctx, relay, duration, cluster.DiskOld)
+		if r.scenario == scenarioGrowth && !r.HasMemberFiles() {
+			maxKnownNodeID = founderCount
+		}
 	}
 	return history.RelayOutage{
-		Interval: end(), RelayID: relay.id, StoppedUntil: stoppedUntil,
+		Interval: end(), RelayID: relay.id, StoppedUntil: stoppedUntil, MaxKnownNodeID: maxKnownNodeID,
 		IsShared: isShared, HasOldDisk: kind == "kill with an old disk", IsRunning: kind == "partition", IsPaused: kind == "pause",
 	}, err
 }

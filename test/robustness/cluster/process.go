@@ -159,6 +159,13 @@ func (c *Cluster) SetMemberFiles(paths []string) {
 	c.environment = []string{"STREAMJURY_MEMBERS=" + strings.Join(paths, ",")}
 }
 
+// HasMemberFiles reports whether SetMemberFiles has been called.
+func (c *Cluster) HasMemberFiles() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.environment) > 0
+}
+
 func (c *Cluster) newCommand(binary string, arguments []string) *exec.Cmd {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -249,6 +249,20 @@ func TestEachCheckFindsItsViolations(t *testing.T) {
 	}
 }
 
+func TestDowntimeLastsUntilANodeThatTheRelayKnowsAnswers(t *testing.T) {
+	h := newValidHistory()
+	hasViolation := func() bool {
+		return slices.ContainsFunc(Check(h), func(violation Violation) bool { return violation.Check == "unpaid_time" })
+	}
+	h.NetworkReads[0].NodeID = 4 // Node 2 answers 7 s after it.
+	h.ListSettlements()[0].Payments[0].UnpaidMs += 7000
+	require.True(t, hasViolation())
+	h.RelayOutages[0].MaxKnownNodeID = 3
+	require.False(t, hasViolation())
+	h.ListSettlements()[0].Payments[0].UnpaidMs++
+	require.True(t, hasViolation())
+}
+
 func TestParseExportReadsTheFixtureAndRefusesATruncatedOne(t *testing.T) {
 	content, err := os.ReadFile("../../../verifier/testdata/v1.export")
 	require.NoError(t, err)

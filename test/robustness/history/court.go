@@ -113,7 +113,7 @@ func (h *History) listOutages(relayID uint32) (outages []RelayOutage) {
 			continue
 		}
 		if outage.HasOldDisk {
-			if read, found := h.findFirstNetworkRead(outage.End); found {
+			if read, found := h.findReadAfterReturn(outage); found {
 				// The relay's delay between attempts grows with the time for which the ledger has not answered.
 				outage.End = read.End + min(read.End-outage.End, maxLedgerBackoff)
 			}

@@ -135,6 +135,8 @@ type RelayOutage struct {
 	IsRestart bool
 	// HasOldDisk is true when the relay returned with outdated routes, so that it needs the ledger before it can serve.
 	HasOldDisk bool
+	// MaxKnownNodeID is 0, or the last ledger node that the old disk and the relay's settings are certain to name.
+	MaxKnownNodeID uint64
 	// IsRunning is true for a partition, in which the relay still reaches the ledger.
 	IsRunning bool
 	// IsPaused is true for a pause, after which the process continues with all of its state.

@@ -167,7 +167,7 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 			if outage.RelayID != id {
 				continue
 			}
-			if read, found := h.findFirstNetworkRead(outage.End); found {
+			if read, found := h.findReadAfterReturn(outage); found {
 				outage.End = read.End
 			}
 			outages = append(outages, outage)

@@ -15,6 +15,15 @@ func (h *History) findFirstNetworkRead(start time.Duration) (first StatusRead, f
 	return first, found
 }
 
+// findReadAfterReturn is findFirstNetworkRead at the outage's end, among the nodes that the relay knows.
+func (h *History) findReadAfterReturn(outage RelayOutage) (first StatusRead, found bool) {
+	known := History{NetworkReads: h.NetworkReads}
+	if outage.MaxKnownNodeID != 0 {
+		known.NetworkReads = slices.DeleteFunc(slices.Clone(h.NetworkReads), func(read StatusRead) bool { return read.NodeID > outage.MaxKnownNodeID })
+	}
+	return known.findFirstNetworkRead(outage.End)
+}
+
 // Covers reports whether call went to the minority, and started and ended during the partition.
 func (p Partition) Covers(call Call) bool {
 	return slices.Contains(p.Minority, call.NodeID) && p.Contains(call.Interval)
