@@ -1188,8 +1188,10 @@ type AccountClaim struct {
 	// The receipt's epoch, if the account's issuer did not take the claim in time. The claim then goes to the next issuer,
 	// with those of a later epoch.
 	OriginalEpoch uint64 `protobuf:"varint,9,opt,name=original_epoch,json=originalEpoch,proto3" json:"original_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The relay's outage if all of its subscriptions had this receipt's. outage_ms raises no sum above it. 0 is no limit.
+	MaxRelayOutageMs float64 `protobuf:"fixed64,10,opt,name=max_relay_outage_ms,json=maxRelayOutageMs,proto3" json:"max_relay_outage_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccountClaim) Reset() {
@@ -1285,6 +1287,13 @@ func (x *AccountClaim) GetOriginalEpoch() uint64 {
 	return 0
 }
 
+func (x *AccountClaim) GetMaxRelayOutageMs() float64 {
+	if x != nil {
+		return x.MaxRelayOutageMs
+	}
+	return 0
+}
+
 var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
@@ -1372,7 +1381,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0epublisher_keys\x18\x02 \x03(\fR\rpublisherKeys\"<\n" +
 	"\x19GetPayloadSecretsResponse\x12\x1f\n" +
 	"\vshared_keys\x18\x01 \x03(\fR\n" +
-	"sharedKeys\"\xba\x02\n" +
+	"sharedKeys\"\xe9\x02\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1383,7 +1392,9 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
 	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance\x12%\n" +
-	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch2\xba\x05\n" +
+	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12-\n" +
+	"\x13max_relay_outage_ms\x18\n" +
+	" \x01(\x01R\x10maxRelayOutageMs2\xba\x05\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +

@@ -497,6 +497,7 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.PayPerMs = m.PayPerMs
 	r.RelativeVariance = m.RelativeVariance
 	r.OriginalEpoch = m.OriginalEpoch
+	r.MaxRelayOutageMs = m.MaxRelayOutageMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1136,6 +1137,9 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 		return false
 	}
 	if this.OriginalEpoch != that.OriginalEpoch {
+		return false
+	}
+	if this.MaxRelayOutageMs != that.MaxRelayOutageMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2222,6 +2226,12 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRelayOutageMs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MaxRelayOutageMs))))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.OriginalEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalEpoch))
 		i--
@@ -2715,6 +2725,9 @@ func (m *AccountClaim) SizeVT() (n int) {
 	}
 	if m.OriginalEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalEpoch))
+	}
+	if m.MaxRelayOutageMs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5277,6 +5290,17 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRelayOutageMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MaxRelayOutageMs = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

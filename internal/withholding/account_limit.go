@@ -1,6 +1,7 @@
 package withholding
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -22,6 +23,13 @@ func getScale(amount, limit float64) float64 {
 	return limit / amount
 }
 
+func getOutageLimitMs(claim *apiv1.AccountClaim) float64 {
+	if claim.MaxRelayOutageMs > 0 {
+		return claim.MaxRelayOutageMs
+	}
+	return math.Inf(1)
+}
+
 // SumClaims takes all claims of some accounts in one epoch, and returns each relay's sum by ascending relay ID. The
 // ledger burns the lesser of two amounts. An account's limit applies to both, so that it bounds what the account adds
 // to the burn, whatever other accounts claim.
@@ -36,12 +44,16 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		deliveryLosses   []estimate
 	}
 	relayTotals := map[uint32]relayTotal{}
-	for _, claim := range claims {
+	// More receipts than expected may have been drawn. They must not make an outage longer than they state (P8).
+	compareOutageLimits := func(left, right *apiv1.AccountClaim) int {
+		return cmp.Compare(getOutageLimitMs(left), getOutageLimitMs(right))
+	}
+	for _, claim := range slices.SortedStableFunc(slices.Values(claims), compareOutageLimits) {
 		withheld, bound := getAmounts(claim)
 		limit := min(claim.AccountLimit, max(withheld, bound)) * getScale(accountTotals[claim.Account], claim.AccountLimit)
 		total := relayTotals[claim.RelayId]
 		total.lossMs += claim.LossMs * getScale(withheld, limit)
-		total.outageMs += claim.OutageMs * getScale(withheld, limit)
+		total.outageMs = min(total.outageMs+claim.OutageMs*getScale(withheld, limit), getOutageLimitMs(claim))
 		total.deliveryLosses = append(total.deliveryLosses, estimate{claim.DeliveryLossMs * getScale(bound, limit), claim.RelativeVariance})
 		relayTotals[claim.RelayId] = total
 	}

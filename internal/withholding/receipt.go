@@ -117,6 +117,7 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				PayPerMs: record.peakPay[relay] / epochMs,
 				LossMs:   max(count*sampleShare*min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs), weight*loss.otherMs),
 				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * boundShare * deliveryLossMs,
+				MaxRelayOutageMs: loss.outageMs * max(1, epochMs/loss.durationMs),
 				// The receipt is drawn, and the count of lost messages is Poisson.
 				RelativeVariance: min(1, 1-receipt.probability+1/max(1, loss.messageCount)),
 			}

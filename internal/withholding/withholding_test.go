@@ -1,6 +1,7 @@
 package withholding
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/traffic"
@@ -328,4 +330,41 @@ func TestRateResetKeepsTheDeliveriesOfTheEpoch(t *testing.T) {
 		issuer.addReceipts(20, 1, epochLength, newOutage(18, 60, epochLength*3/10))
 		assert.Equal(t, test.isAllowed, issuer.closeEpoch().DeliveryLossMs <= epochMs/100, name)
 	}
+}
+
+func TestDrawnReceiptsClaimAtMostTheOutage(t *testing.T) {
+	const subscriptionCount = 250
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		issuer := newTestIssuer().runSteadyTicks(newLoad(1, 600, subscriptionCount))
+		for account := range uint64(subscriptionCount) {
+			if receipt := newOutage(60, 600, time.Minute).DrawReceipt(receiptsPerRelay*ticket.Million/subscriptionCount, random.Float64()); receipt != nil {
+				receipt.RelayId, receipt.Epoch, receipt.DurationMs = 1, 2, epochMs
+				issuer.AddReceipt(Subscription{Stream: 1, Account: account, AccountLimit: 1e9, BilledCount: 1, RightProbability: 1}, receipt)
+			}
+		}
+		claims := issuer.CloseEpochs(2)[2]
+		outageMs := SumClaims(claims)[0].OutageMs
+		require.InDelta(t, 60_000, outageMs, 1)
+
+		// A colluder's claim, which its limit cuts to nothing, must not use up the outage.
+		colluding := claims[0].CloneVT()
+		colluding.Account, colluding.AccountLimit, colluding.OutageMs = subscriptionCount, 1e-9, 60_000
+		require.InDelta(t, outageMs, SumClaims(slices.Insert(claims, 0, colluding))[0].OutageMs, 1)
+	}
+}
+
+func TestDrawnReceiptsOfTwoIssuersClaimAtMostTheOutage(t *testing.T) {
+	issuer := newTestIssuer().runSteadyTicks(newLoad(1, 600, 250))
+	for account := range uint64(receiptsPerRelay + 5) {
+		receipt := newOutage(60, 600, time.Minute).DrawReceipt(ticket.Million/10, 0)
+		receipt.RelayId, receipt.Epoch, receipt.DurationMs = 1, 2, epochMs
+		issuer.AddReceipt(Subscription{Stream: 1, Account: account, AccountLimit: 1e9, BilledCount: 1, RightProbability: 1}, receipt)
+	}
+	claims := issuer.CloseEpochs(2)[2]
+	var violation error
+	if outageMs := SumClaims(claims[:15])[0].OutageMs + SumClaims(claims[15:])[0].OutageMs; outageMs > 60_000 {
+		violation = fmt.Errorf("outage_ms adds up to %d, expected at most 60000", outageMs)
+	}
+	expectedfailure.Require(t, "drawn-receipts-exceed-outage", violation)
 }
