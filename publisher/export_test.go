@@ -57,3 +57,9 @@ func (p *Publisher) ListServingRelays(id StreamID) (relayIDs []uint32) {
 
 // MeasureRate acts as a report tick, and returns the rate that it would report.
 func (p *Publisher) MeasureRate(id StreamID) uint64 { return p.findPublishedStream(id).measureRate() }
+
+// PauseRoutes keeps the publisher from applying routes until resume is called.
+func (p *Publisher) PauseRoutes() (resume func()) {
+	p.mutex.Lock()
+	return p.mutex.Unlock
+}

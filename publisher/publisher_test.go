@@ -322,9 +322,7 @@ func (n *testNetwork) recreateCachedStream() (closedID publisher.StreamID) {
 	first, closedID := n.openPublisher(), n.stream
 	require.NoError(t, n.publishConfirmed(first, "a"))
 	require.NoError(t, first.Close())
-	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(closedID)}}})
-	n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{Name: streamName, PublisherKey: n.config.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 1000, DeadlineMs: 2000})
-	n.distributeRoute()
+	n.recreateStream()
 	return closedID
 }
 

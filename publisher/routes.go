@@ -87,12 +87,7 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	if hadCachedNames && !p.isClosed {
 		p.selectSuccessorsLocked(changed, removed, selected)
 	}
-	// Until the ledger has answered once, every stream is one that Open asked for.
-	requestedAt := time.Now()
-	if previous == nil || hadCachedNames {
-		requestedAt = p.openedAt
-	}
-	p.applyChangesLocked(changed, removed, selected, requestedAt)
+	p.applyChangesLocked(changed, removed, selected, p.openedAt) // Open has asked for every stream that starts here.
 }
 
 // selectSuccessorsLocked corrects the names that cached routes have resolved to a closed stream, unless it has accepted a message.

@@ -1,10 +1,14 @@
 package publisher_test
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/publisher"
 )
 
@@ -29,4 +33,30 @@ func TestReusedStreamIDTakesNoMessageOfTheEarlierStream(t *testing.T) {
 		_, err = opened.FindStream("free")
 		require.ErrorIs(t, err, publisher.ErrUnknownStream)
 	}
+}
+
+func (n *testNetwork) recreateStream() {
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
+	n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{Name: streamName, PublisherKey: n.config.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 1000, DeadlineMs: 2000})
+	n.distributeRoute()
+}
+
+func TestNewStreamOfAPublisherOfAllStreamsIsDatedByOpen(t *testing.T) {
+	n := startNetwork(t)
+	n.config.StreamNames = nil
+	earlier := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(earlier, "a"))
+	resumeRoutes := sync.OnceFunc(earlier.PauseRoutes())
+	defer resumeRoutes()
+	time.Sleep(publishercore.ProgressTimeout + time.Second) // Closer start times are unordered.
+	n.recreateStream()
+	n.config.StateDirectory = ""
+	standby := n.openPublisher()
+	n.ledger.WaitUntil("the standby has the new route", func() bool { return standby.HasRoute(n.stream) })
+	require.NoError(t, n.publishConfirmed(standby, "b"))
+
+	resumeRoutes()
+	n.ledger.WaitUntil("the publisher has the new route", func() bool { return earlier.HasRoute(n.stream) })
+	require.ErrorIs(t, n.publishConfirmed(earlier, "c"), publisher.ErrSuperseded)
+	require.NoError(t, n.publishConfirmed(standby, "d"))
 }

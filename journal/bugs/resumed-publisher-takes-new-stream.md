@@ -1,6 +1,6 @@
 # A replaced publisher that resumes takes the newer streams from its standby
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -14,4 +14,8 @@ show it, and the second release has it too. If the stream exists before the paus
 **Cause.** After the ledger's first answer, `applyRoutes` (publisher/routes.go) dates a new stream by the time at which the publisher learns of it, and not by `Open`.
 The publisher that learns last therefore counts as the one that started last.
 
-**Test.** test/reproductions/clients/resumed-publisher-takes-new-stream.sh.
+**Fix.** Every stream is dated by `Open`, unless `FindStream` selects it later.
+
+**Cost.** None. If both publishers claim a new stream at once, and the earlier one opened over 68 minutes before, either may still win.
+
+**Test.** `TestNewStreamOfAPublisherOfAllStreamsIsDatedByOpen` in publisher.
