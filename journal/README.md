@@ -130,14 +130,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A replaced publisher that resumes takes the newer streams from its standby](bugs/resumed-publisher-takes-new-stream.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too](bugs/sentinel-without-proxy-stops-audit.md)
 - [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
@@ -324,6 +322,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One billed subscriber switches off the audit of a free stream](bugs/one-billed-subscriber-stops-audit.md)
 - [One issuer without a closed stream's last route ends the exchange](bugs/one-issuer-ends-closure.md)
 - [A group of one stream hides every later subtotal and the grand total](bugs/one-row-section-hides-sums.md)
+- [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A message is confirmed by a relay that has another run's message under its sequence number](bugs/other-runs-message-counts-as-confirmation.md)
 - [The last rate of another sponsor's finished publisher shields a dropper](bugs/other-sponsors-stale-rate-shields-dropper.md)
@@ -392,6 +391,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A restricted sponsor's sentinel address halved the juries' budget](bugs/restricted-sentinel-cuts-budget.md)
 - [A resumed devnet says that it is ready, and refuses every subscription](bugs/resumed-devnet-delivers-nothing.md)
 - [A resumed leader dates a seal inside the outage](bugs/resumed-leader-seals-inside-outage.md)
+- [A replaced publisher that resumes takes the newer streams from its standby](bugs/resumed-publisher-takes-new-stream.md)
 - [`--after` on a quiet stream stalls, and reports messages that it cannot decrypt](bugs/retained-batch-without-payload-key.md)
 - [A repeated request could stop the ledger for good](bugs/retry-bricks-ledger.md)
 - [A backup taken after a repeated request restored to a history that never verified](bugs/retry-corrupts-backup.md)

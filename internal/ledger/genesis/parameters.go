@@ -48,6 +48,17 @@ func GetPresenceGrace(parameters *apiv1.Parameters) time.Duration {
 	return missedIntervalLimit*GetPresenceInterval(parameters) + failoverTime
 }
 
+// GetPingDelay returns the silence after which a node pings a client. With GetPingTimeout it is less than the absence after which
+// a relay is substituted, so the minority side of a one-way partition gets no route that it cannot reach.
+func GetPingDelay(parameters *apiv1.Parameters) time.Duration {
+	return min(max(time.Duration(parameters.GetEpochMs()/10)*time.Millisecond, time.Second), time.Minute)
+}
+
+// GetPingTimeout returns how long a node waits for the answer to a ping before it closes the connection.
+func GetPingTimeout(parameters *apiv1.Parameters) time.Duration {
+	return min(GetPresenceGrace(parameters), 15*time.Second)
+}
+
 // ValidateParameters returns an error for parameters under which the protocol's guarantees do not hold.
 func ValidateParameters(parameters *apiv1.Parameters) error {
 	switch {

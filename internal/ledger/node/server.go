@@ -16,6 +16,7 @@ import (
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -127,7 +128,8 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxCallsPerConnection,
 			WriteByteTimeout:     stalledWriteTimeout,
-			SendPingTimeout:      time.Minute,
+			SendPingTimeout:      genesis.GetPingDelay(config.Genesis.GetParameters()),
+			PingTimeout:          genesis.GetPingTimeout(config.Genesis.GetParameters()),
 		},
 		// Failed handshakes are routine when thousands of clients fail over.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
