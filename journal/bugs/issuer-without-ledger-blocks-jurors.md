@@ -9,6 +9,7 @@ an ejection, but here every ledger node, every relay, the sentinel and an issuer
 
 **Symptom.** One of two issuers cannot reach the ledger. The sentinel files its record on a relay that drops 30%, and a fixed part of the relays abstains without a sample.
 With 8 of 12 in that part, four cases in a row expired, and the dropper stayed. With 6 of 12, the fourth panel ejected it. If that issuer is killed instead, the ejection takes 4 s.
+The second release ejects it, because its jurors [voted without a sample](juror-votes-without-sample.md).
 
 **Cause.** `routeAuditRequest` (internal/issuer/audit_ticket.go) forwards a juror's request to the issuer that its node key selects, and returns any error that one answers with.
 Without the ledger, `findSeatBudget` answers `unavailable`. The juror's second attempt, at another issuer, is forwarded there too.

@@ -1,0 +1,18 @@
+# A new relay count voids most receipts until the subscribers renew, so a dropper keeps its pay
+
+Status: open
+
+**Found by** an independent test of the promises.
+
+**Promise.** Billed accounts' receipts burn the pay of a relay that serves only auditors (docs/withholding.md).
+
+**Symptom.** All 100 accounts are billed, and such a relay drops half of their batches. The sponsor raises `relay_count` from 5 to 6. In the next epoch 9% to 15% of the
+relay's pay is withheld, and 97% without the update. No fault is needed. The second release has it too.
+
+**Cause** (read). The primary's position is the slot modulo the relay count, so the update gives most slots another primary. A subscriber whose relay stays on the stream
+learns that only at its renewal, up to 2.25 epochs later. `checkReceiptLocked` (internal/issuer/receipt_table.go) tests its receipt against that epoch's routes alone, and refuses it.
+`isAboutPrimary` (internal/auditnode/relay.go) should discard its loss reports in the same way.
+
+**Possible fix** (not tried). Accept the primary of the lease's last grant, which the lease records.
+
+**Test.** test/reproductions/core/relay-count-change-voids-receipts.sh.
