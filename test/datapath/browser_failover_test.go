@@ -90,6 +90,7 @@ func TestBrowserWithAnEmbedderPolicyLeavesAFrozenHandshakeAfterAProbe(t *testing
 	p.runScript(`window.sendRequest = fetch.bind(window)`)
 	p.runScript(`window.fetch = async (url, options) => {
 		if (options?.method !== "HEAD") return sendRequest(url, options);
+		options.signal.throwIfAborted();
 		const response = await sendRequest(url, { ...options, signal: null }); // A slow probe outlasts the handshake's timeout.
 		answeredProbeCount++;
 		return response;
