@@ -46,6 +46,8 @@ type lease struct {
 	usesLimit    bool
 	// receiptRightProbability is the chance with which the lease last drew the right to send receipts, or 0 if it never has.
 	receiptRightProbability float64
+	// minReceiptProbability is that of the last grant.
+	minReceiptProbability float64
 	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
 	claims [2]claimedTime
 }

@@ -107,6 +107,15 @@ func (i *Issuer) findClosedStream(routes *routeTable, request *apiv1.IssueTicket
 	return nil
 }
 
+// findLastRoute is findTicketRoute, except that it returns the last route of a stream whose closure this issuer saw.
+func (i *Issuer) findLastRoute(held *apiv1.Ticket) (*apiv1.StreamRoute, error) {
+	route, err := i.findTicketRoute(held)
+	if value, exists := i.closedStreams.Load(protocol.StreamID(held.GetStreamId())); err != nil && exists && value.(*closedStream).route != nil {
+		return value.(*closedStream).route, nil
+	}
+	return route, err
+}
+
 // applyLastKeys returns the relays of known with the keys that the stream had at its closure, and whether nothing else
 // has changed since known. known may come from a subscriber, so it supplies nothing that selects a payload key.
 func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv1.Sponsor) (route *apiv1.StreamRoute, isFinal bool) {
@@ -171,6 +180,7 @@ func (i *Issuer) issueFinalGrant(request *apiv1.IssueTicketRequest, claims Claim
 		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, KeepsPreviousTickets: isKeyUnknownToRelays,
 		Ticket: stream.Issue(i.config.ServiceKey, protocol.Slot(previous.GetSlot()), subscriber, now.Add(duration)),
 		TimeMs: int64(now), RenewAtMs: int64(now.Add(duration * 3 / 4)), PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, 0),
+		MinReceiptMillionths: i.audiences.getMinReceiptMillionths(protocol.StreamID(route.GetStreamId()), subscriber),
 	}
 	if request.GetWebsocket() {
 		stream.SignGrantKeys(i.config.ServiceKey, grant)

@@ -139,6 +139,7 @@ func (t *receiptTable) checkLoaded() error {
 // addReceipt takes a verified receipt of holder, and the current route of its stream. It returns once the receipt is stored.
 func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder lease, current *apiv1.StreamRoute, now protocol.Timestamp) error {
 	id := getReceiptID(receipt)
+	granted := holder.listPrimaries(now)
 	holder.observeTicket(receipt.GetTicket())
 	sender := withholding.Subscription{
 		Stream: id.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
@@ -146,7 +147,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 		AssignedPeriods: holder.listAssignedPeriods(id.relay, now), MovedAt: holder.movedAt,
 	}
 	t.mutex.Lock()
-	err := t.checkReceiptLocked(id, holder.slot, current)
+	err := t.checkReceiptLocked(id, holder.slot, current, granted)
 	if err == nil {
 		t.receipts.AddReceipt(sender, receipt)
 	}
@@ -157,7 +158,12 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	return err
 }
 
-func (t *receiptTable) checkReceiptLocked(id receiptID, slot protocol.Slot, current *apiv1.StreamRoute) error {
+func (t *receiptTable) checkReceiptLocked(id receiptID, slot protocol.Slot, current *apiv1.StreamRoute, granted []primaryPeriod) error {
+	// A new route can give slot another primary, of which the subscriber learns only at its renewal.
+	epochStart := protocol.EpochSchedule{LaunchTime: t.launchTime, Length: protocol.GetEpochLength(t.parameters)}.GetEnd(id.epoch - 1)
+	isGranted := slices.ContainsFunc(granted, func(primary primaryPeriod) bool {
+		return id.relay != 0 && primary.relay == id.relay && primary.End > epochStart
+	})
 	namesPrimary := func(route *apiv1.StreamRoute) bool {
 		return id.relay != 0 && protocol.RelayID(ticket.GetPrimaryRelay(route, slot).GetRelayId()) == id.relay
 	}
@@ -166,7 +172,7 @@ func (t *receiptTable) checkReceiptLocked(id receiptID, slot protocol.Slot, curr
 		return fmt.Errorf("epoch %d is closed to receipts", id.epoch)
 	case t.loadedReceipts[id]:
 		return fmt.Errorf("the issuer has the subscription's receipt for relay %d in epoch %d", id.relay, id.epoch)
-	case !namesPrimary(current) && !slices.ContainsFunc(t.routes[id.streamEpoch], namesPrimary):
+	case !isGranted && !namesPrimary(current) && !slices.ContainsFunc(t.routes[id.streamEpoch], namesPrimary):
 		return fmt.Errorf("relay %d was not the subscription's primary in epoch %d", id.relay, id.epoch)
 	}
 	return t.checkCapacityLocked(1)

@@ -140,3 +140,28 @@ func TestVersion1ClaimFileOpens(t *testing.T) {
 	require.Equal(t, &apiv1.WithholdPay{Epoch: 2, BatchId: 9, Cause: 1, Claims: []*apiv1.WithholdingClaim{{RelayId: 4, LossMs: 5}}}, batches[0])
 	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 100, OutageMs: 40, DeliveryLossMs: 13, ReceiptCount: 2}}, batches[1].Claims)
 }
+
+func TestReceiptCountsForTheGrantedPrimaryAfterANewRelayCount(t *testing.T) {
+	const leaseCount = 100
+	audiences, table := newTestAudiences(t, 1, 0), newReceiptTable(&apiv1.Parameters{EpochMs: 600_000, RoundMs: 2000}, leaseCount)
+	var requests []leaseRequest
+	for range leaseCount {
+		request := audiences.newRequest(1, 1000)
+		request.keyedSlot = 0
+		audiences.requireLease(request)
+		requests = append(requests, request)
+	}
+	route := audiences.routes[1]
+	route.Relays = append(route.Relays, &apiv1.RelayEndpoint{RelayId: 6})
+	load := audiences.measureLoad()
+	require.InDelta(t, leaseCount, load.Positions[0].BilledCount, 1e-9, "each receipt would weigh too much")
+	table.recordTick(1, withholding.Tick{Now: 2, Status: &apiv1.NetworkStatus{LaunchTimeMs: 1}}, audiences.routes, []withholding.StreamLoad{load})
+	for _, request := range requests {
+		receipt := &apiv1.WithholdingReceipt{
+			Ticket: &apiv1.Ticket{StreamId: 1, ExpiresAtMs: int64(request.expiresAt)}, Epoch: 1, RelayId: 1, DurationMs: 1000, LossMillionths: 500_000,
+		}
+		holder, err := audiences.claimTime(receipt, request.subscriber, time.Minute)
+		require.NoError(t, err)
+		require.NoError(t, table.addReceipt(receipt, holder, route, 2))
+	}
+}

@@ -70,6 +70,7 @@ func (t *audienceTable) drawTermsLocked(a *audience, request leaseRequest, held 
 	billedFraction := float64(sum.BilledCount) / (float64(sum.BilledCount) + a.getPosition(held.slot).GetWeight(false)*float64(sum.FreeCount))
 	if receipts := load.receiptLoad.GetReceiptTerms(uint64(messagesPerEpoch), billedFraction, t.meanRelayDeliveries); request.receiptDraw < receipts.RightProbability {
 		held.receiptRightProbability, terms.minReceiptProbability = receipts.RightProbability, receipts.MinProbability
+		held.minReceiptProbability = receipts.MinProbability
 	}
 	return terms
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ var errUnknownLease = errors.New("this issuer has no record")
 // SubmitReceipt implements the RPC of that name.
 func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRequest) (*apiv1.SubmitReceiptResponse, error) {
 	receipt := request.GetReceipt()
-	route, err := i.findTicketRoute(receipt.GetTicket())
+	route, err := i.findLastRoute(receipt.GetTicket())
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +93,16 @@ func (t *audienceTable) claimTime(receipt *apiv1.WithholdingReceipt, subscriber 
 	return *holder, nil
 }
 
+// getMinReceiptMillionths returns that field of the subscriber's last grant, or 0 if it has no lease.
+func (t *audienceTable) getMinReceiptMillionths(stream protocol.StreamID, subscriber identity.PublicKey) uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if a := t.audiences[stream]; a != nil && a.leases[subscriber] != nil {
+		return uint32(math.Ceil(a.leases[subscriber].minReceiptProbability * ticket.Million))
+	}
+	return 0
+}
+
 // measureStreamLoad returns false until the ledger's figures are read. Before that the rates are unknown, and so are
 // the subscribers from before the issuer's start, who count as billed so that a restart enlarges nobody's weight.
 func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool) (load withholding.StreamLoad, isKnown bool) {
@@ -115,11 +126,21 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 		}
 		for _, held := range a.leases {
 			if held.isBilled() && !held.isReleased {
-				load.Positions[findPrimaryPosition(route, held.slot)].BilledCount += held.billedWeight
+				load.Positions[findGrantedPosition(route, held)].BilledCount += held.billedWeight
 			}
 		}
 	}
 	return load, t.reported != nil
+}
+
+// findGrantedPosition returns the position of the primary in the last grant of held, unless that relay has left route.
+func findGrantedPosition(route *apiv1.StreamRoute, held *lease) int {
+	for position, relay := range route.GetRelays() {
+		if held.primary != 0 && protocol.RelayID(relay.GetRelayId()) == held.primary {
+			return position
+		}
+	}
+	return findPrimaryPosition(route, held.slot)
 }
 
 // findPrimaryPosition skips vacant positions, unless all are.

@@ -84,12 +84,16 @@ func (t *Table) recordRoute(load StreamLoad, observed routeChange) {
 		holder.absences = slices.DeleteFunc(holder.absences, func(past absence) bool { return t.isExpired(past.End) })
 		holder.seenAt, holder.removal = now, routeChange{}
 	}
-	for index := range history.holders {
-		if holder := &history.holders[index]; holder.seenAt != now && holder.removal == (routeChange{}) {
+	history.holders = slices.DeleteFunc(history.holders, func(holder holderHistory) bool { return t.isExpired(holder.seenAt) })
+}
+
+// recordRemovals marks the holders that the tick at now is the first not to show.
+func (h *routeHistory) recordRemovals(now protocol.Timestamp, observed routeChange) {
+	for index := range h.holders {
+		if holder := &h.holders[index]; holder.seenAt != now && holder.removal == (routeChange{}) {
 			holder.removal, holder.removalSeenAt = observed, now
 		}
 	}
-	history.holders = slices.DeleteFunc(history.holders, func(holder holderHistory) bool { return t.isExpired(holder.seenAt) })
 }
 
 func (h *routeHistory) findHolder(relay protocol.RelayID) *holderHistory {

@@ -134,6 +134,9 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	for relay, amount := range pay {
 		record.peakPay[relay] = max(record.peakPay[relay], amount)
 	}
+	for _, history := range t.histories { // A closed stream is not among loads, and has lost all of its holders.
+		history.recordRemovals(tick.Now, observed)
+	}
 	maps.DeleteFunc(t.histories, func(_ protocol.StreamID, history *routeHistory) bool { return t.isExpired(history.seenAt) })
 }
 

@@ -229,6 +229,20 @@ func TestChangeOfHolderExcusesAnOutageUnlessTheRelayReturns(t *testing.T) {
 	}
 }
 
+func TestClosureExcusesAnOutageAsARemovalDoes(t *testing.T) {
+	issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+		if elapsed >= epochStart+epochLength/2 {
+			return nil
+		}
+		return []StreamLoad{newLoad(1, 600, 1)}
+	})
+	loss := newOutage(150, 300, 150*time.Second)
+	loss.LossCount = 3
+	issuer.addReceipts(1, 1, epochLength/2, loss)
+	claim := issuer.closeEpoch()
+	require.InDeltaSlice(t, []uint64{150_000 - tickMs - graceMs, 15_000}, []uint64{claim.OutageMs, claim.LossMs}, 1)
+}
+
 func TestTableForgetsClosedStreams(t *testing.T) {
 	issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
 		if elapsed > 0 {

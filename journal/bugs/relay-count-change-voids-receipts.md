@@ -1,6 +1,6 @@
 # A new relay count voids most receipts until the subscribers renew, so a dropper keeps its pay
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises.
 
@@ -13,6 +13,9 @@ relay's pay is withheld, and 97% without the update. No fault is needed. The sec
 learns that only at its renewal, up to 2.25 epochs later. `checkReceiptLocked` (internal/issuer/receipt_table.go) tests its receipt against that epoch's routes alone, and refuses it.
 `isAboutPrimary` (internal/auditnode/relay.go) should discard its loss reports in the same way.
 
-**Possible fix** (not tried). Accept the primary of the lease's last grant, which the lease records.
+**Fix.** The issuer also accepts each primary that the lease's grants named in that epoch. It counts a billed subscription at its granted primary. Counted by slot, a relay would have
+more receipts than subscriptions, and an outage would cost more than its length. Loss reports are unchanged: an auditor knows only the ticket's slot, and they only direct its samples.
 
-**Test.** test/reproductions/core/relay-count-change-voids-receipts.sh.
+**Cost.** A search of the route for each billed lease at each tick.
+
+**Test.** `TestReceiptCountsForTheGrantedPrimaryAfterANewRelayCount` in internal/issuer.

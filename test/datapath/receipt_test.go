@@ -41,6 +41,23 @@ func TestOnlyBilledSubscriberWithholdsPay(t *testing.T) {
 	}
 }
 
+func TestIssuerAcceptsTheLastReceiptOfAClosedStream(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	n.ledger.Launch()
+	request := n.newRequest()
+	request.Token = n.newToken(issuer.Claims{WithholdingLimit: 10})
+	subscription := n.subscribeWith(request)
+	n.relays[subscription.GetStats().PrimaryRelay].setFilter(filterBatches(dropFrame))
+	payloads := n.publishBatches(10)
+	require.NoError(t, n.publisher.Close())
+	n.requireMessages(subscription, payloads)
+	n.closeStream()
+	_, err := subscription.Next(n.ctx)
+	require.Error(t, err)
+	subscription.Close()
+	require.EqualValues(t, 1, subscription.GetStats().WithholdingReceipts)
+}
+
 func TestLedgerLearnsAudienceAndRate(t *testing.T) {
 	n := startNetwork(t, networkOptions{})
 	for range 3 {
