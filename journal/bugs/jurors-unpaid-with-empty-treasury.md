@@ -16,4 +16,8 @@ The treasury starts empty, and only forfeits fill it, so a network with crashes 
 its holder: an acquittal costs the accused nothing, and a sponsor pays only for service. A debt would stay unpaid in the same network. A fee on
 sponsors or relays would fund it, and changes what they were promised.
 
+**Why no rule keeps every promise.** Take a network in which relays only crash and are acquitted, any number of times. Its seats earn 42 for each case. The supply is fixed, so some holder loses
+that, without a bound. A relay may not, a sponsor may not, and an account's balance changes only by its own transactions. A treasury that the genesis fills, or the burned fees, would only postpone the
+fault, and the former reaches no existing network. Colluders could also drain either by going absent. One of those promises must change, which is a decision on who funds the court.
+
 **Script.** [jurors-unpaid-with-empty-treasury.sh](../../test/reproductions/core/jurors-unpaid-with-empty-treasury.sh)

@@ -20,6 +20,19 @@ honest relay fails too.
 
 **Not fixed.** Only subscribers witness a silence that ends before a sample can fall due. The word of free ones must take no pay, or liars could burn
 that of honest relays. With billed ones the relay kept the same pay, in one run. Shortening the issuer's excuse would charge an honest relay for a
-removal that is still propagating, so a fix needs receipts and claims that say when their outage was. That changes a signed format, and was not tried.
+removal that is still propagating, so a fix needs receipts and claims that say when their outage was.
+
+**Failed attempt with dates.** A receipt's `duration_ms` and the lease's last grant already date the end of its outage. A build excused only the time up to those, and subtracted no grace in the
+ledger. One run each, with 5.0 s of service before the silence:
+
+| subscribers | after the silence | build | withheld |
+|---|---|---|---|
+| Free | Maintenance | With dates | 0 |
+| Billed | Maintenance | With dates | 3.0 s, which leaves 11.3 s, above the script's 11 s |
+| Free | The relay serves again | Unchanged | 0 |
+| Billed | The relay serves again | Unchanged | 3.7 s |
+
+With free subscribers the maintenance is thus not the cause, and no format of receipts can help. With billed ones the gain is 3 s. It takes away the presence grace that a removal is promised,
+and fails three tests of that, so it was not kept.
 
 **Test.** [silence-then-maintenance-is-paid.sh](../../test/reproductions/core/silence-then-maintenance-is-paid.sh).

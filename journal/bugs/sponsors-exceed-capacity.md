@@ -29,6 +29,17 @@ subscribers of each of two sponsors on a relay with a capacity of 100:
 | Admit each sponsor up to its share of the pay | A sponsor with 1% of it is refused at 120 subscribers while the relay is idle. |
 | Admit up to what other sponsors have left | One public sponsor's idle tickets lock every other out. With a guaranteed share beside it, the sum exceeds the capacity again. |
 
+**Failed attempts at admission.** Three quotas were tried on the issuers' lease tables, without a ledger. Three sponsors share five relays with room for 500. They ask in turn, and quotas follow each report.
+
+| Quota | One sponsor asks for 375 | They ask for 375, 375 and 100 |
+|---|---|---|
+| An equal part | 165, while the relays are idle | 165, 165, 100 |
+| Its own tickets and a third of the spare room | 375, after four reports | 375, 115, 0 |
+| The greater of both | 375, after four reports | 375, 165, 100, which exceeds the capacity |
+
+The first two refuse subscribers for whom a relay has room, the second for another sponsor's idle tickets. The third needs tickets to be revoked, which idle tickets could then do to real
+subscribers. Each is worse than this bug, in which a relay refuses only when real connections fill it.
+
 **Cost.** With two sponsors or more, the ledger visits every stream and relay twenty times an epoch. Idle tickets that exceed a relay's capacity
 at two sponsors let it refuse, without loss of pay, the share of real subscribers that they would have displaced. An honest relay under
 real connections gives the same reports.
