@@ -114,7 +114,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
-- [Closing a stream voids the receipts of its last epoch, so a dropper keeps that pay](bugs/closed-stream-voids-receipts.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
@@ -135,7 +134,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
-- [A new relay count voids most receipts until the subscribers renew, so a dropper keeps its pay](bugs/relay-count-change-voids-receipts.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
@@ -184,6 +182,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A leaving relay could never withdraw if its streams closed after a verdict of downtime](bugs/closed-stream-renews-notice-for-ever.md)
 - [A closed stream ends early, without confirmed messages or a gap](bugs/closed-stream-silent-loss.md)
 - [A closed stream ends without its last confirmed messages, and without a gap](bugs/closed-stream-silent-tail.md)
+- [Closing a stream voids the receipts of its last epoch, so a dropper keeps that pay](bugs/closed-stream-voids-receipts.md)
 - [A subscription to a closed stream does not end while the ledger is down](bugs/closed-stream-waits-for-ledger.md)
 - [A restarted daemon with an old `members` setting never reaches the ledger](bugs/configured-members-hide-cached-ones.md)
 - [A publisher never confirms again after a partition, although all relays have acknowledged](bugs/confirmation-stuck-after-partition.md)
@@ -362,6 +361,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
 - [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
+- [A new relay count voids most receipts until the subscribers renew, so a dropper keeps its pay](bugs/relay-count-change-voids-receipts.md)
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
 - [Three tests of the relay time out on a machine that is short of CPU](bugs/relay-tests-require-throughput.md)
 - [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
