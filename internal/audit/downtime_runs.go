@@ -52,7 +52,7 @@ func (s *sampler) replayEvidence(class faultClass, start time.Time, omittedCount
 // replayGroups returns the log e-value of groups of failures. For each product, sumFactors gets the log factor of each
 // group, and returns the part of their sum that counts.
 func (s *sampler) replayGroups(class faultClass, groups []availabilityHistory, sumFactors func(logFactors []float64) float64) float64 {
-	allowed, sum := &s.suspect.allowances, evidence{weights: s.evidence.weights, isBrief: s.evidence.isBrief}
+	allowed, sum := &s.suspect.allowances, evidence{weights: s.evidence.weights, isBrief: s.evidence.isBrief, singlePenalty: s.evidence.singlePenalty}
 	for index := range sum.tests {
 		sum.tests[index] = test{period: s.evidence.tests[index].period, allowance: s.evidence.tests[index].allowance}
 	}

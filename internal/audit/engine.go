@@ -226,6 +226,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
 	audited.budget.spendShare(now, audited.budget.getShare(sample.cost)-sample.reservation)
 	audited.recordSampleCost(sample)
+	audited.recordBatchSize(sample, e.config.EpochLength)
 	if audited.runningCount--; !e.isAudited(audited) {
 		return
 	}

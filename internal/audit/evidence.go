@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -77,7 +78,9 @@ type evidence struct {
 	// that is expected to end within the first.
 	weights [measureCount]float64
 	isBrief bool
-	tests   [testCount]test
+	// singlePenalty, when set, replaces penalties.
+	singlePenalty float64
+	tests         [testCount]test
 	// restartedAt excludes the samples that an earlier accusation of the class has used.
 	restartedAt [classCount]time.Time
 }
@@ -89,6 +92,8 @@ type test struct {
 	// logProducts of a class count the faults of the classes before it too.
 	logProducts [classCount][measureCount][len(penalties)]float64
 }
+
+func (e *evidence) getPenalty(index int) float64 { return cmp.Or(e.singlePenalty, penalties[index]) }
 
 // addSample multiplies the products of every running test that started before the sample.
 func (e *evidence) addSample(sample *Sample, allowed *allowances) {
@@ -104,8 +109,8 @@ func (e *evidence) addSample(sample *Sample, allowed *allowances) {
 				if lostCount == countedCount || sample.openedAt.Before(e.restartedAt[class]) {
 					continue
 				}
-				for index, penalty := range penalties {
-					bet := penalty / (current.allowance * sample.exposure)
+				for index := range penalties {
+					bet := e.getPenalty(index) / (current.allowance * sample.exposure)
 					current.logProducts[class][measure][index] += math.Log((1 + lostCount*bet) / (1 + countedCount*bet))
 				}
 			}
@@ -131,7 +136,7 @@ func (e *evidence) getLogValue(class faultClass, allowed *allowances) float64 {
 		for measure, logProducts := range current.logProducts[class] {
 			for index, logProduct := range logProducts {
 				if logProduct > 0 {
-					sum += testWeight * e.weights[measure] * math.Exp(min(maxLogTerm, logProduct-penalties[index]*allowanceCount))
+					sum += testWeight * e.weights[measure] * math.Exp(min(maxLogTerm, logProduct-e.getPenalty(index)*allowanceCount))
 				}
 			}
 		}

@@ -64,7 +64,7 @@ func (s *seat) getVoteTime() time.Time {
 // NewJuror returns the Core of relay config.Self.
 func NewJuror(config Config) *Juror {
 	juror := &Juror{engine: engine{config: config}}
-	juror.judgeSample = juror.recordSample
+	juror.judgeSample, juror.fitBudget = juror.recordSample, juror.fitSeatToBudget
 	return juror
 }
 

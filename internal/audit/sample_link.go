@@ -7,6 +7,9 @@ import (
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
+// handshakeRoundTrips is the least length of a handshake: TCP, then TLS or the WebSocket upgrade, then Subscribe.
+const handshakeRoundTrips = 3
+
 // LinkID identifies one connection of a Sample. IDs start at 1 and are never reused.
 type LinkID int
 
@@ -74,14 +77,13 @@ func (s *Sample) sendRequest(l *link, kind LinkActionKind, mode subscribercore.M
 	s.cost.add(newCost(exchangeMessages), 1)
 }
 
-// closeLink also charges the batches that the relay sends until the close reaches it. That takes one round trip, and
-// a handshake takes at least two.
+// closeLink also charges the batches that the relay sends until the close reaches it. That takes one round trip.
 func (s *Sample) closeLink(now time.Time, l *link) {
 	if l.Link == nil {
 		return
 	}
 	if l.received.frames > 0 {
-		s.cost.add(l.received, l.handshakeDuration.Seconds()/2/max(now.Sub(l.fedAt), s.window.duration).Seconds())
+		s.cost.add(l.received, l.handshakeDuration.Seconds()/handshakeRoundTrips/max(now.Sub(l.fedAt), s.window.duration).Seconds())
 	}
 	s.actions = append(s.actions, LinkAction{Kind: CloseLink, Link: l.id, Relay: l.relay})
 	*l = link{}

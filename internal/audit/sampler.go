@@ -130,7 +130,9 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 	class, messagesPerEpoch := windowClasses[s.index], float64(stream.GetMessagesPerEpoch())
 	// No window outlasts a seat.
 	duration := scaleDuration(epochLength, min(class.maxEpochs, cmp.Or(s.suspect.policy.durationEpochs, 1), class.meanMessages/messagesPerEpoch))
-	if duration < minWindow { // The messages in flight at the close would be most of the cost, or one batch all of it.
+	if small := s.suspect.smallBudget; small != nil {
+		duration = max(duration, small.getMinWindow(stream, epochLength))
+	} else if duration < minWindow { // The messages in flight at the close would be most of the cost, or one batch all of it.
 		duration = typicalRoundTrip
 	}
 	meanMessages := messagesPerEpoch * duration.Seconds() / epochLength.Seconds()

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -32,7 +33,10 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 	switch {
 	case s.policy.baseRate == 0:
 		rate = s.getScoreRate(now, index, epochLength)
-	case index == freshSampler:
+	case index != freshSampler:
+	case s.smallBudget != nil: // A failed sample proves more at a lower rate, so the budget lasts for the whole duration.
+		rate = cmp.Or(s.getPacedRate(now, epochLength), 1)
+	default:
 		rate = max(s.policy.baseRate*math.Sqrt(s.budget.refill(now)), s.getPacedRate(now, epochLength))
 	}
 	if now.Before(s.provedUntil) {

@@ -31,8 +31,9 @@ type suspect struct {
 	samplers [len(windowClasses)]sampler
 	// rateScale multiplies the policy's rates.
 	rateScale float64
-	// pacing is set only for a seat on a jury that samples.
-	pacing *seatPacing
+	// pacing is set only for a seat on a jury that samples, and smallBudget only if that seat affords few samples.
+	pacing      *seatPacing
+	smallBudget *smallBudget
 
 	// suspicion and population are set only for a sentinel.
 	suspicion

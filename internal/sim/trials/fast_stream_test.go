@@ -41,5 +41,9 @@ func TestJuryEjectsADropperOfAFastStream(t *testing.T) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count = 400, 480, 480
 	}), "the same deliveries at 400 messages/s")
 	require.NoError(t, checkFastStreamEjection(t, func(run *scenario.Scenario) { run.Sponsors.Sentinel = true }), "with a sentinel")
-	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", checkFastStreamEjection(t, func(*scenario.Scenario) {}))
+	require.NoError(t, checkFastStreamEjection(t, func(*scenario.Scenario) {}))
+	require.NoError(t, checkFastStreamEjection(t, func(run *scenario.Scenario) {
+		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count, run.Droppers[0].DropFraction = 1400, 137, 137, 0.12
+	}), "12% of 1,400 messages/s")
+	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", checkFastStreamEjection(t, func(run *scenario.Scenario) { run.Droppers[0].DropFraction = 0.12 }))
 }
