@@ -39,6 +39,8 @@ type auditModel struct {
 	// failedLookupRate is the share of samples and handshakes without a route. The relay refuses every dial of
 	// refusedSampleRate of the other samples.
 	failedLookupRate, refusedSampleRate float64
+	// dialFailureRate is the share of the single dials of a refusing WebSocket URL that have no route.
+	dialFailureRate float64
 	// isTLSReachable confines the outages to the WebSocket URL, which every sample uses.
 	isTLSReachable bool
 	// observeStep, when set, is called after each step.
@@ -108,11 +110,12 @@ func (m *auditModel) stepCore(event Event) {
 			if hasFailedLookup || m.drawFailure(m.refusedSampleRate) {
 				run.target.outages = []timeRange{{0, never}}
 			}
-			run.runSample(action.Sample).LacksRoute = m.lacksRoute || hasFailedLookup
+			run.failsLookup = func(time.Duration) bool { return len(run.target.outages) > 0 && m.drawFailure(m.dialFailureRate) }
+			action.Sample.LacksRoute = run.runSample(action.Sample).LacksRoute || m.lacksRoute || hasFailedLookup
 			m.sendEventAt(run.now, SampleEnded(action))
 		case AttemptHandshake:
 			_, isDown := findRange(m.positions[0].relay.outages, m.now)
-			hasFailedLookup := m.drawFailure(m.failedLookupRate)
+			hasFailedLookup := m.drawFailure(m.failedLookupRate) || action.NeedsWebSocketRoute && m.drawFailure(m.dialFailureRate)
 			isDown = hasFailedLookup || isDown && (!m.isTLSReachable || action.NeedsWebSocketRoute)
 			m.sendEventAt(answeredAt, HandshakeEnded{
 				Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute || hasFailedLookup,

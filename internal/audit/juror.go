@@ -43,6 +43,8 @@ type seat struct {
 	// routedReachability leaves out the handshakes without a route. missingRouteCount is the number of those since any other result.
 	routedReachability reachability
 	missingRouteCount  int
+	// routedFailureAt is when a sample with a route last showed downtime.
+	routedFailureAt time.Time
 	// isRoutedView marks the copy that selectBallotEvidence returns.
 	isRoutedView bool
 	// silence, when set, replaces the seat's samples.
@@ -260,7 +262,7 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 	selected := held.selectBallotEvidence(now, epochLength)
 	switch summary := selected.summarizeDowntime(now, epochLength); {
 	case summary != nil && !held.reachability.needsSurvey:
-		isDecided := held.isScreening() || !selected.awaitsRoutedProof() &&
+		isDecided := held.isScreening() || !selected.awaitsRoutedProof(now, epochLength) &&
 			(selected.hasLongOutage(summary, epochLength) || court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength))
 		if now.Sub(time.UnixMilli(summary.GetDowntime().GetEndedAtMs())) >= rules.GetDowntimeWatch(epochLength) {
 			summary.Hint = nil
@@ -279,6 +281,11 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		needsConnection := held.sampleCount < minConclusiveCount || held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT
 		if isSuspicious || held.silence != nil || len(held.unverified) > 0 || needsConnection && !held.hasReachedAccused {
 			finding = apiv1.Finding_FINDING_ABSTAIN
+		}
+		// A sample of a relay that answers nothing can outlast a short epoch.
+		if finding == apiv1.Finding_FINDING_ABSTAIN && held.focus.sampler == nil && held.runningCount+len(held.unverified) > 0 && !isDue(now, held.lastVoteAt) {
+			held.voteAt = now.Add(getRefreshInterval(epochLength))
+			return
 		}
 		j.submitBallot(held, finding, held.summarizeSamples(now, proof{}))
 	}

@@ -102,7 +102,7 @@ func (s *seat) summarizeDowntime(now time.Time, epochLength time.Duration) *apiv
 func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Duration) {
 	w, share, failureCount := s.watch, 1.0, failuresPerEpoch
 	age := scaleDuration(epochLength, windowClasses[s.focus.sampler.index].ageEpochs)
-	if s.awaitsRoutedProof() { // Failures without a route bring that proof no closer.
+	if s.awaitsRoutedProof(now, epochLength) { // Failures without a route bring that proof no closer.
 		failureCount, s.pausedUntil = math.Inf(1), time.Time{}
 	} else if w.isIntermittent {
 		s.pausedUntil = s.getNextUsefulTime(epochLength).Add(-age)

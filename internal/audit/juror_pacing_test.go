@@ -2,10 +2,12 @@ package audit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // measureSpentShare returns the mean part of their budget that seats with expectedFinding spent on fastStream. Its
@@ -30,4 +32,15 @@ func TestSeatThatSawLossSpendsItsBudgetBeforeItAbstains(t *testing.T) {
 
 func TestSeatThatSawNoLossKeepsThePolicyRate(t *testing.T) {
 	require.Less(t, measureSpentShare(t, modelRelay{}, apiv1.Finding_FINDING_INNOCENT), 0.9)
+}
+
+func TestSeatAwaitsSamplesThatOutlastAShortEpoch(t *testing.T) {
+	const epochLength = 6 * time.Second
+	model, record := newAuditModel(newPositions(1, modelRelay{ignoresDials: true}), 1), newJuryCase(nil, rules.ScreeningSeatMessages)
+	config := model.newConfig()
+	config.EpochLength, record.Panels[0].Kind = epochLength, apiv1.PanelKind_PANEL_KIND_SCREENING
+	model.core = NewJuror(config)
+	model.sendEventAt(0, CaseUpdated{Case: record, Deadline: scriptStart.Add(2 * epochLength)})
+	ballot := model.runUntil(2*epochLength, func(*apiv1.TransactionBody) bool { return true }).GetCastVote()
+	require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding())
 }

@@ -94,7 +94,10 @@ func (j *Juror) attemptDueHandshake(now time.Time, held *seat) {
 // It keeps pace with the samples, so that several handshakes fail before those prove anything.
 func (j *Juror) scheduleHandshake(now time.Time, held *seat) {
 	r, interval := &held.reachability, j.config.EpochLength/handshakesPerEpoch
-	if r.hasDisconnection && r.outage.failedCount == 0 {
+	if held.watch.provingSampler != nil && held.routedReachability.surveyCount == 0 && held.hasRecentRoutedFailure(now, j.config.EpochLength) {
+		// No handshake has shown the proved fault, and its samples need the budget.
+		interval = scaleDuration(getRefreshInterval(j.config.EpochLength), 1+j.config.Random.Float64())
+	} else if r.hasDisconnection && r.outage.failedCount == 0 {
 		if current := held.focus.sampler; current != nil && r.surveyCount < minConclusiveCount {
 			interval = scaleDuration(time.Second, min(interval.Seconds(), minConclusiveCount/current.samplesPerS))
 		}
@@ -144,8 +147,8 @@ func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded)
 	}
 	r.extendOutage(now)
 	held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
-	// A short outage can end before its survey does, so the first few get one each.
-	r.needsSurvey = r.needsSurvey || r.outage.failedCount == 1 && r.surveyCount < minConclusiveCount && !held.isScreening()
+	// A short outage can end before its survey does, so the first few get one each. The mark of a missing route replaces a survey.
+	r.needsSurvey = r.needsSurvey || !result.LacksRoute && r.outage.failedCount == 1 && r.surveyCount < minConclusiveCount && !held.isScreening()
 	if r.needsSurvey && !held.defersSurvey(now, j.config.EpochLength) {
 		r.surveyCount, r.handshakeAt, r.needsSurvey = r.surveyCount+1, time.Time{}, false
 		held.budget.spendMessages(now, rules.SurveyMessages)

@@ -88,3 +88,63 @@ func TestPeerCountsAMissingRouteOnlyIfItsProbeCannotConnect(t *testing.T) {
 		require.Equal(t, isDown, body.GetFlagRelay() != nil)
 	}
 }
+
+func TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial(t *testing.T) {
+	for name, test := range map[string]struct {
+		failedLookups       timeRange
+		outageEnd           time.Duration
+		hasLoss, lacksRoute bool
+	}{
+		"first dial":                {timeRange{0, modelDeadline / 4}, never, true, true},
+		"one confirming dial":       {timeRange{modelDeadline / 4, modelDeadline * 3 / 4}, never, true, false},
+		"every confirming dial":     {timeRange{modelDeadline / 4, never}, never, true, true},
+		"recovery behind a failure": {timeRange{modelDeadline / 4, modelDeadline * 3 / 4}, modelDeadline / 4, false, true},
+	} {
+		sample := sampleModel{
+			stream: modelStream{frameInterval: time.Second}, target: modelRelay{outages: []timeRange{{0, test.outageEnd}}},
+			failsLookup: func(at time.Duration) bool { return at >= test.failedLookups.start && at < test.failedLookups.end },
+		}.runWindow(0, false)
+		require.Equal(t, []bool{test.hasLoss, test.lacksRoute}, []bool{sample.hasLoss(), sample.LacksRoute}, name)
+	}
+}
+
+func TestHandshakeWithoutARouteCostsNoSurvey(t *testing.T) {
+	for _, lacksRoute := range []bool{false, true} {
+		juror, record := NewJuror(newAuditModel(nil, 1).newConfig()), newJuryCase(nil, rules.ConnectionSeatMessages)
+		record.Panels[0].Task = apiv1.PanelTask_PANEL_TASK_CONNECT
+		juror.Step(scriptStart, CaseUpdated{Case: record, Deadline: scriptStart.Add(testEpochLength)})
+		actions := juror.Step(scriptStart, HandshakeEnded{Relay: scriptedTarget, IsControlReachable: true, LacksRoute: lacksRoute})
+		require.Equal(t, lacksRoute, countActions[SurveyRelays](actions) == 0)
+	}
+}
+
+func TestMissingRouteBetweenRoutedFailuresIsNotClaimed(t *testing.T) {
+	const phaseLength = testEpochLength / 10
+	model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1)
+	network := NetworkUpdated{WatchedDeliveries: 1_000_000, Status: &apiv1.NetworkStatus{LaunchTimeMs: scriptStart.UnixMilli()}}
+	model.startWatcher(NewSentinel(model.newConfig(), 1), network, listTimes(0, testEpochLength, time.Second))
+	model.observeStep = func() { model.lacksRoute = model.now/phaseLength%2 == 1 }
+	claim, routedMs := model.runUntilClaim(), uint64((testEpochLength / 2).Milliseconds())
+	require.Positive(t, claim.GetOutageMs())
+	require.LessOrEqual(t, claim.GetOutageMs()+claim.GetLossMs(), routedMs)
+	require.LessOrEqual(t, claim.GetDeliveryLossMs(), routedMs)
+}
+
+func TestMissingRouteBackdatesNoSuspicion(t *testing.T) {
+	model := newAuditModel(newPositions(1, modelRelay{}), 1)
+	model.failedLookupRate = 1
+	record := model.runUntilRecord(testEpochLength, listTimes(0, testEpochLength, time.Second)...)
+	require.True(t, record.GetHasPathFaults())
+	require.Nil(t, record.GetSamples().GetDowntime())
+}
+
+func TestFrequentFailedLookupsShieldNoRefusingRelay(t *testing.T) {
+	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, rules.DowntimeSeatMessages: 0.7} {
+		requireRateBound(t, 0.15, 50, func(seed int) bool {
+			model := newAuditModel(newPositions(1, modelRelay{}), seed)
+			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
+			ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, seatMessages))
+			return !isEjecting || court.HasMissingRouteMark(ballot)
+		})
+	}
+}

@@ -50,6 +50,8 @@ type Sample struct {
 	UseWebSocket bool
 	// The driver sets LacksRoute when its host has no route to Target's address or cannot resolve it, and reports the dial as closed.
 	LacksRoute bool
+	// awaitsRoutedDial stands for LacksRoute while retryMissingRoute repeats a dial.
+	awaitsRoutedDial bool
 
 	sampler *sampler
 	window  window

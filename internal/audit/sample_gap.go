@@ -27,6 +27,7 @@ func (g *declaredGap) addRun(now time.Time, after protocol.Sequence, count uint6
 // completeSample ends the sample, once the controls have answered for its declared gap.
 func (s *Sample) completeSample(now time.Time) []LinkAction {
 	g := &s.gap
+	s.LacksRoute = s.LacksRoute || s.awaitsRoutedDial
 	s.closeLink(now, &s.link)
 	s.closeLink(now, &s.outage.control)
 	s.closeLink(now, &s.pairing.control)

@@ -19,6 +19,8 @@ type outage struct {
 	fault subscribercore.Fault
 	// isConjecture is true for a silence that the stream's own may explain.
 	isConjecture bool
+	// beganWithoutRoute is true if a dial before referenceAt had no route.
+	beganWithoutRoute bool
 	// controlAt is the earliest time to ask a control. It lets a Pong explain a silence first.
 	controlAt   time.Time
 	redialAt    time.Time
@@ -48,6 +50,8 @@ func (s *Sample) extendOutage(now time.Time, fault subscribercore.Fault) {
 		s.closeLink(now, &s.link)
 		if o.controlCount == 0 {
 			o.redialAt, o.redialDelay = now.Add(o.redialDelay), max(2*o.redialDelay, s.timing.Deadline)
+		} else if !o.referenceAt.IsZero() {
+			s.retryMissingRoute(now)
 		}
 	case fault == subscribercore.FaultLate && !o.referenceAt.IsZero():
 		// A frame that is already one deadline behind the control saves waiting on a fast stream.
@@ -130,6 +134,7 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 	isHealthy = isHealthy && now.Sub(event.Header.GetPublishTime()) <= maxAge
 	if isHealthy && event.Header.IsAfter(s.latest) && event.Header.Type != wire.TypeRunEnd {
 		o.reference, o.referenceAt, o.handshakeDuration = event.Header, now, o.control.handshakeDuration
+		o.beganWithoutRoute = s.LacksRoute || s.awaitsRoutedDial
 		if o.fault != subscribercore.FaultDisconnected {
 			o.queueEnd = s.getQueueEnd(event.Header)
 		}

@@ -105,6 +105,9 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	}
 	if isDue {
 		summary := audited.summarizeSamples(now, found)
+		if found.class == classPath && audited.lacksRoute {
+			summary.Downtime = found.getRoutedPeriod(s.config.EpochLength)
+		}
 		if summary.GetHint().GetIsAged() && !isRepeat {
 			summary.Hint.SparesBackups = false // Few samples aged that way, and it costs the first jury far less.
 		}

@@ -79,7 +79,7 @@ type modelRelay struct {
 	// getUpstreamDelay, when set, returns the time in which a frame reaches the relay. It must keep the frames in order.
 	getUpstreamDelay func(publishedAt time.Duration) time.Duration
 	// isSilent makes it answer requests, and send no frame.
-	isSilent, ignoresPings bool
+	isSilent, ignoresPings, ignoresDials bool
 	// The probabilities that it skips a delivery, sends one after lateDelay, and refuses a subscription.
 	skipRate, lateRate, refusalRate float64
 	lateDelay                       time.Duration
@@ -138,6 +138,8 @@ type sampleModel struct {
 	stream          modelStream
 	target, control modelRelay
 	random          *rand.Rand
+	// failsLookup, when set, decides for each dial of the target whether it has no route.
+	failsLookup func(at time.Duration) bool
 	// handleProgress may be nil.
 	handleProgress func(at time.Duration, progress SampleProgressed)
 
@@ -213,6 +215,13 @@ func (m *sampleModel) closeFeed(feed *modelFeed) {
 }
 
 func (m *sampleModel) acceptFeed(feed *modelFeed, request LinkAction) {
+	if feed.relay.ignoresDials {
+		return
+	} else if request.Relay == scriptedTarget && m.failsLookup != nil && m.failsLookup(m.now) {
+		m.sample.LacksRoute = true
+		m.closeFeed(feed)
+		return
+	}
 	if _, isDown := findRange(feed.relay.outages, m.now); isDown || m.isRefused && request.Relay == scriptedTarget {
 		m.closeFeed(feed)
 		return

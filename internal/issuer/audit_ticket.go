@@ -91,6 +91,9 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 		}
 		if !isSponsor && budget.relay == 0 {
 			budget = i.getPeerBudget(routes, protocol.RelayID(route.GetRelays()[callerPosition].GetRelayId()))
+			if i.config.OnPeerCheck != nil {
+				i.config.OnPeerCheck(target)
+			}
 		}
 		batch.Route = newAuditRoute(route, target)
 		if batch.Tickets, err = i.signAuditTickets(caller, budget, order, route, position); err != nil {

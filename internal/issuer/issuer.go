@@ -59,6 +59,8 @@ type Config struct {
 	SecretStore *secretstore.Store
 	// ClaimFile, when set, and the receipt logs in its directory keep what is not yet submitted across a crash.
 	ClaimFile string
+	// OnPeerCheck, when set, gets the target of each request for tickets from a stream peer. It must not block.
+	OnPeerCheck func(protocol.RelayID)
 
 	// TicketLifetime bounds the access that a token gives without a renewal.
 	TicketLifetime       time.Duration

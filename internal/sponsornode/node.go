@@ -124,6 +124,8 @@ type daemon struct {
 	// Each service is nil without its listener.
 	issuer   *issuer.Issuer
 	sentinel *auditnode.Sentinel
+	// routeChecker is set when sentinel is not.
+	routeChecker *auditnode.RouteChecker
 }
 
 func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool) (err error) {
@@ -131,6 +133,13 @@ func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool)
 	sentinelConfig := auditnode.SentinelConfig{ShardIndex: config.SentinelIndex, Config: auditnode.Config{
 		Key: config.ServiceKey, Client: ledger, View: d.view, Dial: config.Dial, AuditDial: config.AuditDial, Logger: config.Logger, Metrics: config.Metrics,
 	}}
+	var onPeerCheck func(client.RelayID)
+	if config.SentinelListener == nil {
+		if d.routeChecker, err = auditnode.NewRouteChecker(sentinelConfig.Config); err != nil {
+			return err
+		}
+		onPeerCheck = d.routeChecker.RequestCheck
+	}
 	if config.IssuerListener != nil {
 		var secrets *secretstore.Store
 		if secrets, err = secretstore.Open(filepath.Join(config.DataDirectory, "payload-secrets.json"), config.ServiceKey); err != nil {
@@ -139,6 +148,7 @@ func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool)
 		d.issuer, err = issuer.New(issuer.Config{
 			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, Dial: config.Dial, ShardIndex: config.IssuerIndex, Access: config.Access, SecretStore: secrets,
 			ClaimFile:      filepath.Join(config.DataDirectory, "pending-claims.json"),
+			OnPeerCheck:    onPeerCheck,
 			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject, Logger: config.Logger, Metrics: config.Metrics,
 		})
 		sentinelConfig.LocalIssuer = d.issuer.IssueSentinelTickets
@@ -179,6 +189,9 @@ func (d *daemon) runServices(ctx context.Context) error {
 			anyOrigin := cors.New(cors.Options{AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, MaxAge: 7200})
 			startServer(d.config.BrowserListener, anyOrigin.Handler(handler), d.config.BrowserTLS, maxIssuerConnections)
 		}
+	}
+	if d.routeChecker != nil {
+		group.Go(func() error { d.routeChecker.Run(ctx); return nil })
 	}
 	if d.sentinel != nil {
 		group.Go(func() error { d.sentinel.Run(ctx); return nil })

@@ -245,6 +245,8 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 			seatMessages = 0 // A slash is not worth a whole bucket.
 		}
 		seatMessages = max(seatMessages, voteMessages, c.getSampleMessages(request.waiting))
+	} else if c.preventsLapse(request) {
+		seatMessages = max(seatMessages, leastSeatMessages)
 	} else {
 		neededMessages := request.seatMessages / 2
 		if hint := request.waiting.SamplingHint; hint != nil && !hint.IsMostlyDown {
@@ -258,7 +260,7 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	if seatMessages <= leastSeatMessages {
 		cost = min(cost, wholeBucket/2)
 	}
-	if cost > available && request.class != classEvidence {
+	if cost > available && request.class != classEvidence && !c.preventsLapse(request) {
 		return false
 	}
 	waiting := request.waiting

@@ -38,6 +38,7 @@ type fixture struct {
 	balances           map[protocol.RelayID]protocol.Amount
 	sentinelDeliveries uint64
 	deliveries         uint64
+	longestDeadline    time.Duration
 	fastestRate        uint64
 	rulesVersion       uint32
 	outageAt           protocol.Timestamp
@@ -105,6 +106,8 @@ func (f *fixture) GetDeliveriesPerEpoch() uint64 { return f.deliveries }
 func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return f.sentinelDeliveries }
 
 func (f *fixture) GetFastestRate(protocol.RelayID) uint64 { return f.fastestRate }
+
+func (f *fixture) GetLongestDeadline(protocol.RelayID) time.Duration { return f.longestDeadline }
 
 func (f *fixture) GetRulesVersion() uint32 { return f.rulesVersion }
 

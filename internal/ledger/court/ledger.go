@@ -1,6 +1,8 @@
 package court
 
 import (
+	"time"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -21,6 +23,8 @@ type Ledger interface {
 	GetSentinelDeliveriesPerEpoch() uint64
 	// GetFastestRate returns the highest reported messages per epoch among the relay's streams on which it has subscribers.
 	GetFastestRate(relayID protocol.RelayID) uint64
+	// GetLongestDeadline returns the longest deadline among the same streams.
+	GetLongestDeadline(relayID protocol.RelayID) time.Duration
 	// GetRulesVersion returns the version in force.
 	GetRulesVersion() uint32
 	// GetLastSharedOutageTime returns the last time at which an outage of over 15% of stake excused the relay, or 0.
@@ -41,6 +45,8 @@ type RelayStanding struct {
 	Service      Service
 	// IsDormant is true, under rules 3, for a suspended or leaving relay whose absence no verdict can add anything to.
 	IsDormant bool
+	// ResumeRound is the round from which a keepalive ends the relay's suspension.
+	ResumeRound protocol.Round
 }
 
 // Service states whether a relay owes deliveries, and whether jurors can sample them.

@@ -1,6 +1,9 @@
 package court
 
-import apiv1 "github.com/streamjury/streamjury/api/v1"
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
 
 // RouteFinding describes a verdict of a jury whose majority has no route to the accused, or cannot resolve its host
 // name. Such a verdict never leads to an ejection, and no sentinel withholds pay for that fault.
@@ -24,6 +27,15 @@ func HasMissingRouteMark(ballot *apiv1.CastVote) bool {
 
 func reportsMissingRoute(ballot *apiv1.CastVote) bool {
 	return ballot.IsUnreachable && HasMissingRouteMark(ballot)
+}
+
+// preventsLapse reports whether the requested jury must not wait for its budget, because a first suspension for a missing route
+// would lapse meanwhile. A repeated one lasts for epochs, so each such jury follows one that the bucket has paid for.
+func (c *Court) preventsLapse(request panelRequest) bool {
+	waiting := request.waiting
+	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(waiting.AccusedId))
+	return request.task == taskConnect && waiting.FollowsMissingRoute && waiting.PreviousVerdict == apiv1.Verdict_VERDICT_SUSPENDED &&
+		len(waiting.Panels) == 0 && uint64(accused.ResumeRound) < waiting.QueuedRound+c.countRounds(2*c.epochLength)
 }
 
 // getRouteFinding returns nil for any other verdict, and before rules 3.

@@ -14,6 +14,8 @@ import (
 const (
 	// minVotingPeriod covers a watch update, a ticket request, a few samples and the vote's commit.
 	minVotingPeriod = 5 * time.Second
+	// sampleDialTimeout is the time for which a sample waits for the answer to a dial.
+	sampleDialTimeout = 5 * time.Second
 	// minVotingRounds is the least length of any period in rounds.
 	minVotingRounds = 3
 
@@ -48,6 +50,15 @@ func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.
 		}
 	}
 	return max(period, minVotingPeriod)
+}
+
+// getMinSamplingPeriod returns the time in which a seat can vote on samples whose dials the accused leaves unanswered, or 0
+// before rules 3. The sponsor sets the deadline, so the result is at most the period of an ordinary jury.
+func (c *Court) getMinSamplingPeriod(openCase *apiv1.Case) time.Duration {
+	if c.rulesVersion < 3 || GetCurrentPanel(openCase).Task != taskSample {
+		return 0
+	}
+	return min(2*c.epochLength, sampleDialTimeout+c.ledger.GetLongestDeadline(protocol.RelayID(openCase.AccusedId))+minVotingPeriod)
 }
 
 // LacksSurveyBudget reports whether a jury that only connects cannot pay for its control relays. Its jurors then try them,
@@ -95,7 +106,7 @@ func (c *Court) drawPanel(openCase *apiv1.Case, round protocol.Round, randomness
 	panel.Seats = c.findPool(panel.MembershipEpoch).DrawSeats(
 		randomness, protocol.CaseID(openCase.Id), len(openCase.Panels)-1, int(c.getSeatCount(panel.Kind)))
 	panel.BeaconRound, panel.Randomness, panel.DrawnAtMs = uint64(round), randomness[:], int64(c.now)
-	panel.DeadlineRound = uint64(c.sealedRound) + c.countRounds(GetVotingPeriod(openCase, panel.Kind, c.epochLength))
+	panel.DeadlineRound = uint64(c.sealedRound) + c.countRounds(max(GetVotingPeriod(openCase, panel.Kind, c.epochLength), c.getMinSamplingPeriod(openCase)))
 	openCase.Status = apiv1.CaseStatus_CASE_STATUS_VOTING
 	c.emitEvent(openCase, &apiv1.Event{Kind: &apiv1.Event_PanelDrawn{PanelDrawn: openCase.CloneVT()}})
 }

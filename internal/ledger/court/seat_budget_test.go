@@ -2,6 +2,7 @@ package court_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 func newWatchedFixture(t *testing.T, rulesVersion uint32, deliveries uint64) *fixture {
@@ -79,4 +81,21 @@ func TestSeatsCanAffordSamplesOfTheAccused(t *testing.T) {
 	require.EqualValues(t, 7*rules.JurySeatMessages, getSeatBudget(newWatchedFixture(t, 3, 1e8), 1000, false))
 	require.EqualValues(t, 2, getSeatBudget(newWatchedFixture(t, 2, 200_000), 1000, true))
 	require.Greater(t, getSeatBudget(newWatchedFixture(t, 3, 200_000), 1000, true), uint32(fastSampleMessages+2))
+}
+
+func TestScreeningOutlastsASampleWhoseDialTimesOut(t *testing.T) {
+	getVotingPeriod := func(hasRules3 bool, deadline time.Duration) time.Duration {
+		f := newRules2Fixture(t)
+		if f.longestDeadline = deadline; hasRules3 {
+			f.ActivateRules3()
+		}
+		caseID := f.flagRelay(1, 100)
+		f.advanceRounds(3)
+		panel := court.GetCurrentPanel(f.GetCase(caseID))
+		return time.Duration(panel.DeadlineRound-panel.BeaconRound) * roundLength
+	}
+	require.Equal(t, epochLength/2, getVotingPeriod(false, epochLength))
+	require.Equal(t, epochLength/2, getVotingPeriod(true, time.Second))
+	require.Greater(t, getVotingPeriod(true, epochLength), epochLength+subscribercore.DefaultConnectTimeout)
+	require.Equal(t, 2*epochLength, getVotingPeriod(true, time.Hour))
 }

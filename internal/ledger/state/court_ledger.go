@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
@@ -29,6 +30,7 @@ func (l courtLedger) GetRelayStanding(relayID protocol.RelayID) (court.RelayStan
 		DepositLimit:   protocol.Amount(r.getDepositLimit()),
 		Service:        r.getService(),
 		IsDormant:      l.state.isDormant(r),
+		ResumeRound:    protocol.Round(r.ResumeRound),
 	}, true
 }
 
@@ -56,6 +58,15 @@ func (l courtLedger) GetFastestRate(relayID protocol.RelayID) (messagesPerEpoch 
 		}
 	}
 	return messagesPerEpoch
+}
+
+func (l courtLedger) GetLongestDeadline(relayID protocol.RelayID) (deadline time.Duration) {
+	for _, assigned := range l.getRelay(relayID).assignments {
+		if served := lookUp(l.state.streams, assigned.streamID); served.getSubscriberCount(int(assigned.position)) > 0 {
+			deadline = max(deadline, time.Duration(served.Record.Settings.DeadlineMs)*time.Millisecond)
+		}
+	}
+	return deadline
 }
 
 func (l courtLedger) GetRulesVersion() uint32 { return l.state.GetRulesVersion() }

@@ -76,3 +76,25 @@ func TestOnlyTheSuccessorOfAMissingRouteFollowsOne(t *testing.T) {
 	n.runSlowJury(func() {})
 	require.False(t, n.getOpenCase().FollowsMissingRoute)
 }
+
+func TestFirstSuspensionForAMissingRouteLapsesOnlyAfterARepair(t *testing.T) {
+	for _, isRepaired := range []bool{false, true} {
+		n := launchCourtNetwork(t)
+		// Without traffic each jury takes half of the bucket, and the first is on another relay.
+		n.hasNoTraffic = true
+		n.reportTraffic()
+		n.AdvanceEpochs(4)
+		n.reportPathFaults(n.flaggerID)
+		n.runAudits(epochLength / 10)
+		n.suspendForMissingRoute()
+		if isRepaired {
+			n.endFault(n.accusedID)
+			n.runAudits(epochLength / 2)
+			n.requireStatus(relayActive)
+			continue
+		}
+		for end := n.GetTime().Add(4 * epochLength); n.GetTime() < end; n.runAudits(time.Millisecond) {
+			n.requireStatus(apiv1.RelayStatus_RELAY_STATUS_SUSPENDED)
+		}
+	}
+}
