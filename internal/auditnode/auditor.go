@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,8 @@ type auditor struct {
 	sentinels   sentinelClients
 	forwarder   *reportForwarder
 	delays      delayMonitor
+	// hasLocalDialError stays set until retryLocalDials succeeds.
+	hasLocalDialError atomic.Bool
 	// updateRequests takes a channel that followNetwork closes after its next update.
 	updateRequests chan chan struct{}
 	// sendProbe is set for a relay.

@@ -72,7 +72,9 @@ func (s *reportService) acceptReport(ctx context.Context, caller identity.Public
 	} else if s.standby.forwardToActiveShard(context.WithoutCancel(ctx), snapshot, protocol.RelayID(report.GetRelayId()), report) {
 		return nil
 	}
-	if report != nil {
+	if !s.standby.canDial() {
+		return connect.NewError(connect.CodeUnavailable, errors.New("sentinel cannot open audit connections"))
+	} else if report != nil {
 		s.addReport(report)
 	}
 	return nil

@@ -19,7 +19,8 @@ func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
 	route := &apiv1.StreamRoute{StreamId: 5, ServiceKey: serviceKey.Public().Bytes(), Relays: []*apiv1.RelayEndpoint{{RelayId: 7}, {RelayId: 8, NodeKey: forwarder[:]}}}
 	snapshot := &view.Snapshot{Parameters: &apiv1.Parameters{EpochMs: 600_000}, Routes: map[protocol.StreamID]*apiv1.StreamRoute{5: route}}
 	acceptedCount := 0
-	service := newReportService(protocol.NetworkID{}, func() *view.Snapshot { return snapshot }, func() time.Time { return now }, new(standby), func(*apiv1.Receipt) { acceptedCount++ })
+	service := newReportService(protocol.NetworkID{}, func() *view.Snapshot { return snapshot }, func() time.Time { return now },
+		&standby{canDial: func() bool { return true }}, func(*apiv1.Receipt) { acceptedCount++ })
 	service.startedAt = time.Time{}
 	stream := ticket.NewStream(protocol.NetworkID{}, route)
 	newReport := func(alter func(*apiv1.Receipt)) *apiv1.Receipt {

@@ -66,6 +66,7 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 			if event.isTarget && isMissingRoute(event.Err) {
 				sample.LacksRoute = true
 			} else if event.isTarget && isLocalDialError(event.Err) {
+				a.recordLocalDialError(event.Err)
 				run.executeActions(ctx, sample.EndEarly(run.clock.advanceTime(sample.GetWakeTime())))
 				continue
 			}

@@ -38,7 +38,7 @@ func NewSentinel(config SentinelConfig) (*Sentinel, error) {
 	auditor.tickets.localIssuer = config.LocalIssuer
 	return &Sentinel{
 		auditor: auditor, loop: newCoreLoop(auditor),
-		standby: &standby{index: config.ShardIndex, isLedgerConnected: config.View.IsConnected, forwarder: auditor.forwarder},
+		standby: &standby{index: config.ShardIndex, isLedgerConnected: config.View.IsConnected, canDial: auditor.canDial, forwarder: auditor.forwarder},
 	}, nil
 }
 
@@ -68,8 +68,20 @@ func (s *Sentinel) runCore(ctx context.Context, sponsorID uint32) {
 	tasks.Go(func() {
 		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.standby.listRelays(ctx, snapshot) })
 	})
+	tasks.Go(func() { a.retryLocalDials(ctx, s.listRelayAddresses) })
 	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(sponsorID)))
 	tasks.Wait()
+}
+
+func (s *Sentinel) listRelayAddresses() (addresses []string) {
+	for _, route := range s.auditor.View.GetSnapshot().Routes {
+		for _, relay := range route.GetRelays() {
+			if relay.GetRelayId() != 0 {
+				addresses = append(addresses, relay.GetAddress())
+			}
+		}
+	}
+	return addresses
 }
 
 func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) (sum audit.NetworkUpdated, err error) {

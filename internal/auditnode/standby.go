@@ -39,12 +39,12 @@ func countOwnShards(snapshot *view.Snapshot) int {
 }
 
 // standby decides whether a sentinel leaves a shard to another of its sponsor's: the first by rank that reaches the
-// ledger audits it. Two do so at once only while they cannot reach each other, which costs traffic and never a wrong record.
+// ledger and can dial audits it. Two do so at once only while they cannot reach each other, which costs traffic and never a wrong record.
 type standby struct {
 	// index is the sentinel's own in sentinel_addresses.
-	index             int
-	isLedgerConnected func() bool
-	forwarder         *reportForwarder
+	index                      int
+	isLedgerConnected, canDial func() bool
+	forwarder                  *reportForwarder
 }
 
 // forwardToActiveShard reports whether a sentinel that takes precedence for relay has taken report. A nil report only tests for one.
@@ -57,7 +57,7 @@ func (s *standby) forwardToActiveShard(ctx context.Context, snapshot *view.Snaps
 	addresses := rankSentinels(services.GetSentinelAddresses(), shardCount, int(relay)%shardCount)
 	if s.index < len(addresses) {
 		rank := slices.Index(addresses, services.GetSentinelAddresses()[s.index])
-		if addresses = slices.Delete(addresses, rank, rank+1); s.isLedgerConnected() {
+		if addresses = slices.Delete(addresses, rank, rank+1); s.isLedgerConnected() && s.canDial() {
 			addresses = addresses[:rank]
 		}
 	}

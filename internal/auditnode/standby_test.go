@@ -26,8 +26,8 @@ type sentinelGroup struct {
 	relay      *reportForwarder
 	services   [3]*reportService
 
-	isDown, isCutFromLedger, isCutFromRelay [3]bool
-	reportCounts                            [3]int
+	isDown, isCutFromLedger, isCutFromRelay, lacksProxy [3]bool
+	reportCounts                                        [3]int
 }
 
 func newSentinelGroup() *sentinelGroup {
@@ -51,7 +51,8 @@ func newSentinelGroup() *sentinelGroup {
 	}
 	group.relay = newForwarder(relayKey)
 	for index := range group.services {
-		precedence := &standby{index: index, isLedgerConnected: func() bool { return !group.isCutFromLedger[index] }, forwarder: newForwarder(group.serviceKey.Public())}
+		precedence := &standby{index: index, isLedgerConnected: func() bool { return !group.isCutFromLedger[index] }, canDial: func() bool { return !group.lacksProxy[index] },
+			forwarder: newForwarder(group.serviceKey.Public())}
 		group.services[index] = newReportService(protocol.NetworkID{}, func() *view.Snapshot { return group.snapshot }, time.Now, precedence,
 			func(*apiv1.Receipt) { group.reportCounts[index]++ })
 	}
@@ -71,11 +72,13 @@ func (g *sentinelGroup) newReport() *apiv1.Receipt {
 
 func TestOneSentinelGetsEachReport(t *testing.T) {
 	for name, c := range map[string]struct {
-		isDown, isCutFromLedger, isCutFromRelay [3]bool
-		expectedCounts                          [3]int
+		isDown, isCutFromLedger, isCutFromRelay, lacksProxy [3]bool
+		expectedCounts                                      [3]int
 	}{
 		"no fault":                 {expectedCounts: [3]int{1, 0, 0}},
 		"first is down":            {isDown: [3]bool{true}, expectedCounts: [3]int{0, 1, 0}},
+		"first lacks its proxy":    {lacksProxy: [3]bool{true}, expectedCounts: [3]int{0, 1, 0}},
+		"all lack their proxies":   {lacksProxy: [3]bool{true, true, true}},
 		"two are down":             {isDown: [3]bool{true, true}, expectedCounts: [3]int{0, 0, 1}},
 		"first is cut from relay":  {isCutFromRelay: [3]bool{true}, expectedCounts: [3]int{1, 0, 0}},
 		"first is cut from ledger": {isCutFromLedger: [3]bool{true}, expectedCounts: [3]int{0, 1, 0}},
@@ -85,11 +88,12 @@ func TestOneSentinelGetsEachReport(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				group := newSentinelGroup()
-				group.isDown, group.isCutFromLedger, group.isCutFromRelay = c.isDown, c.isCutFromLedger, c.isCutFromRelay
+				group.isDown, group.isCutFromLedger, group.isCutFromRelay, group.lacksProxy = c.isDown, c.isCutFromLedger, c.isCutFromRelay, c.lacksProxy
 				group.relay.forwardReport(t.Context(), group.snapshot, group.newReport())
 				require.Equal(t, c.expectedCounts, group.reportCounts)
 
 				group.isDown, group.isCutFromLedger, group.isCutFromRelay, group.reportCounts = [3]bool{}, [3]bool{}, [3]bool{}, [3]int{}
+				group.lacksProxy = [3]bool{}
 				time.Sleep(group.relay.retryInterval)
 				group.relay.forwardReport(t.Context(), group.snapshot, group.newReport())
 				require.Equal(t, [3]int{1, 0, 0}, group.reportCounts, "after the fault")

@@ -55,11 +55,19 @@ type ticketSource struct {
 	// used holds the credentials of finished samples. A key serves again when the target's limit of audit keys is
 	// reached, which a cartel can arrange: the target then recognizes the auditor, but cannot stop it.
 	used *lru.Cache[*credential, struct{}]
+	// substitutes holds, for an issuer that has failed, the one that was asked in its place.
+	substitutes *lru.Cache[issuerclient.Issuer, substituteIssuer]
+}
+
+type substituteIssuer struct {
+	address  string
+	chosenAt time.Time
 }
 
 func newTicketSource(auditor *auditor) *ticketSource {
 	used, _ := lru.New[*credential, struct{}](maxUsedCredentials) // It fails only for a size below 1.
-	return &ticketSource{auditor: auditor, used: used, issuers: issuerclient.NewPool(auditor.meter.newCountingDial(auditor.Dial, kindTicketRequest), auditor.certificate)}
+	substitutes, _ := lru.New[issuerclient.Issuer, substituteIssuer](maxSentinelCount)
+	return &ticketSource{auditor: auditor, used: used, substitutes: substitutes, issuers: issuerclient.NewPool(auditor.meter.newCountingDial(auditor.Dial, kindTicketRequest), auditor.certificate)}
 }
 
 func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTickets) []audit.Ticket {
@@ -151,18 +159,35 @@ func (s *ticketSource) requestTickets(ctx context.Context, stream *apiv1.AuditSt
 		issuer := issuerclient.Issuer{Address: address, Trust: issuerclient.Trust{ServiceKey: serviceKey}}
 		return issuerclient.Call(ctx, s.issuers, issuer, apiv1connect.IssuerServiceClient.IssueAuditTickets, request)
 	}
-	response, err := callIssuer(stream.GetIssuerAddress())
+	listIssuers := func() ([]string, error) {
+		queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		sponsor, err := s.auditor.Client.GetSponsor(queryContext, protocol.SponsorID(stream.GetSponsorId()))
+		return sponsor.GetServices().GetIssuerAddresses(), err
+	}
+	return s.callWithFailover(issuerclient.Issuer{Address: stream.GetIssuerAddress(), Trust: issuerclient.Trust{ServiceKey: serviceKey}}, listIssuers, callIssuer)
+}
+
+// callWithFailover prefers a substitute for an epoch, because the timeout of a silent issuer can outlast a voting period.
+func (s *ticketSource) callWithFailover(home issuerclient.Issuer, listIssuers func() ([]string, error),
+	callIssuer func(address string) (*apiv1.IssueAuditTicketsResponse, error),
+) (*apiv1.IssueAuditTicketsResponse, error) {
+	firstAddress := home.Address
+	if substitute, exists := s.substitutes.Get(home); exists && time.Since(substitute.chosenAt) < s.auditor.epochLength {
+		firstAddress = substitute.address
+	}
+	response, err := callIssuer(firstAddress)
 	if err == nil || connect.CodeOf(err) == connect.CodePermissionDenied {
 		return response, err
 	}
-	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	sponsor, queryErr := s.auditor.Client.GetSponsor(queryContext, protocol.SponsorID(stream.GetSponsorId()))
-	others := slices.DeleteFunc(sponsor.GetServices().GetIssuerAddresses(), func(address string) bool { return address == stream.GetIssuerAddress() })
+	addresses, queryErr := listIssuers()
+	others := slices.DeleteFunc(addresses, func(address string) bool { return address == firstAddress })
 	if len(others) == 0 {
 		return nil, errors.Join(err, queryErr)
 	}
-	return callIssuer(others[rand.IntN(len(others))])
+	substitute := substituteIssuer{others[rand.IntN(len(others))], time.Now()}
+	s.substitutes.Add(home, substitute)
+	return callIssuer(substitute.address)
 }
 
 // reuseKeys returns those of refused that it could give the key of a finished sample.

@@ -3,6 +3,7 @@ package issuer
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -36,11 +37,19 @@ type budgetTable struct {
 	usages *simplelru.LRU[budgetID, budgetUsage]
 	// sentinels selects the size of a peer's budget.
 	sentinels sentinelCheck
+	// keeperFailures maps the address of another issuer to the time.Time of its last failure.
+	keeperFailures sync.Map
 }
 
 func newBudgetTable() *budgetTable {
 	usages, _ := simplelru.NewLRU[budgetID, budgetUsage](maxAuditorCount, nil) // It fails only for a size below 1.
 	return &budgetTable{usages: usages}
+}
+
+func (t *budgetTable) hasKeeperFailed(address string, maxAge time.Duration) bool {
+	stored, _ := t.keeperFailures.Load(address)
+	failedAt, _ := stored.(time.Time)
+	return time.Since(failedAt) < maxAge
 }
 
 // chargeTicket charges price if budget covers it and admitTicket then returns true, which it reports.

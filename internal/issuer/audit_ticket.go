@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -40,18 +41,22 @@ func (i *Issuer) IssueAuditTickets(ctx context.Context, request *apiv1.IssueAudi
 	return i.issueAuditTickets(ctx, caller, request)
 }
 
-// routeAuditRequest lets one issuer keep all budgets of a caller, which could otherwise spend them at each. While that
-// one does not answer, this one serves the request.
+// routeAuditRequest lets one issuer keep all budgets of a caller, which could otherwise spend them at each. For an epoch
+// after that one has not answered, or has lacked the ledger, this one serves the requests.
 func (i *Issuer) routeAuditRequest(ctx context.Context, caller identity.PublicKey, request *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
 	addresses := i.getRoutes().getIssuerAddresses()
-	if index := int(binary.BigEndian.Uint16(caller[:])) % max(1, len(addresses)); len(addresses) > 1 && index != i.config.ShardIndex {
-		forwardContext, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	if index := int(binary.BigEndian.Uint16(caller[:])) % max(1, len(addresses)); len(addresses) > 1 && index != i.config.ShardIndex && !i.budgets.hasKeeperFailed(addresses[index], i.epochLength) {
+		// A caller must not be able to make the keeper look failed.
+		forwardContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
 		defer cancel()
 		request.AuditorKey = caller.Bytes()
 		keeper := issuerclient.Issuer{Address: addresses[index], Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
-		if response, err := issuerclient.Call(forwardContext, i.config.Peers, keeper, apiv1connect.IssuerServiceClient.IssueAuditTickets, request); err == nil || connect.IsWireError(err) {
+		response, err := issuerclient.Call(forwardContext, i.config.Peers, keeper, apiv1connect.IssuerServiceClient.IssueAuditTickets, request)
+		isRefusal := connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && connect.CodeOf(err) != connect.CodeDeadlineExceeded
+		if err == nil || isRefusal {
 			return response, err
 		}
+		i.budgets.keeperFailures.Store(addresses[index], time.Now())
 	}
 	return i.issueAuditTickets(ctx, caller, request)
 }
