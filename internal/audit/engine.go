@@ -208,11 +208,11 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 		return
 	}
 	audited.budget.spendShare(now, reservation)
-	audited.runningCount++
+	audited.runningCount, audited.hasOpenedSample = audited.runningCount+1, true
 	planned.order.window.ignoresSilence = planned.order.window.isRapid && audited.hasPartialLoss
 	planned.order.window.isPaired = planned.order.window.extension == 0 && (due.hint.GetIsLate() || audited.showsLateness())
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
-		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
+		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket, needsRoute: audited.hasRecentRoutedFailure(now, e.config.EpochLength),
 		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
 		sampler:      due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum, reservation: reservation,
 		timing: subscribercore.Timing{

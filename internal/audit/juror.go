@@ -43,8 +43,6 @@ type seat struct {
 	// routedReachability leaves out the handshakes without a route. missingRouteCount is the number of those since any other result.
 	routedReachability reachability
 	missingRouteCount  int
-	// routedFailureAt is when a sample with a route last showed downtime.
-	routedFailureAt time.Time
 	// isRoutedView marks the copy that selectBallotEvidence returns.
 	isRoutedView bool
 	// silence, when set, replaces the seat's samples.

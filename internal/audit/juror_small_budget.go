@@ -24,15 +24,18 @@ type smallBudget struct {
 	deliveredByStream map[uint32]cost
 }
 
-// fitSeatToBudget follows each target. It changes only a seat that follows no hint, before its first sample.
+// fitSeatToBudget follows each target. It changes a jury seat only before its first sample. A hint keeps its windows and rates.
 func (j *Juror) fitSeatToBudget(_ time.Time, audited *suspect) {
 	fresh := &audited.samplers[freshSampler]
-	if audited.pacing == nil || audited.smallBudget != nil || audited.runningCount > 0 || audited.pacing.chargedShare > 0 {
+	if audited.policy != &jurorPolicy || audited.smallBudget != nil || audited.hasOpenedSample {
 		return
 	}
 	logThreshold := j.findSeat(audited.relay).logThreshold
 	seatMessages := audited.budget.capacity.messages * jurorPolicy.logThreshold / logThreshold
-	if seatMessages >= ordinarySampleCount*fresh.meanCost.messages {
+	if hinted := audited.focus.sampler; hinted != nil && seatMessages < ordinarySampleCount*max(budgetedSampleMessages, hinted.meanCost.messages) {
+		hinted.evidence.singlePenalty = penaltyPerLogThreshold * logThreshold
+	}
+	if audited.pacing == nil || seatMessages >= ordinarySampleCount*fresh.meanCost.messages {
 		return
 	}
 	audited.smallBudget = &smallBudget{seatMessages: seatMessages, deliveredByStream: map[uint32]cost{}}

@@ -4,11 +4,13 @@ import (
 	"math"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// smallSeatBudgets afford about 5 to 40 samples of a slow stream.
-var smallSeatBudgets = []uint32{40, 120, 300}
+// newSmallJuryCase returns a case whose seats afford about 5 to 40 samples of a slow stream. Even seeds have no hint.
+func newSmallJuryCase(seed int) *apiv1.Case {
+	return newJuryCase(samplingHints[seed%2*seed%len(samplingHints)], []uint32{40, 120, 300}[seed%3])
+}
 
 func TestSmallSeatKeepsItsTailAtTheFullLossAllowance(t *testing.T) {
 	for name, positions := range listFullAllowanceRelays() {
@@ -17,8 +19,7 @@ func TestSmallSeatKeepsItsTailAtTheFullLossAllowance(t *testing.T) {
 			requireRateBound(t, testTail, 10*jurorTrialCount, func(seed int) bool {
 				model := newAuditModel(positions, seed)
 				highest := model.trackLogEvidence(func() *engine { return &model.core.(*Juror).engine })
-				model.runSeat(newJuryCase(nil, smallSeatBudgets[seed%len(smallSeatBudgets)]))
-				require.NotNil(t, model.core.(*Juror).seats[0].smallBudget)
+				model.runSeat(newSmallJuryCase(seed))
 				return *highest >= -math.Log(testTail)
 			})
 		})
@@ -26,8 +27,8 @@ func TestSmallSeatKeepsItsTailAtTheFullLossAllowance(t *testing.T) {
 }
 
 func TestSmallSeatEjectsNoRelayForPermittedFaults(t *testing.T) {
-	forEachExcusedRelay(t, 1.0/jurorThreshold, jurorTrialCount, func(model *auditModel, seed int) bool {
-		_, isEjecting := model.runSeat(newJuryCase(nil, smallSeatBudgets[seed%len(smallSeatBudgets)]))
+	forEachExcusedRelay(t, 1.0/jurorThreshold, 4*jurorTrialCount, func(model *auditModel, seed int) bool {
+		_, isEjecting := model.runSeat(newSmallJuryCase(seed))
 		return isEjecting
 	})
 }

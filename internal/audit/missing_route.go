@@ -112,7 +112,7 @@ func (s *seat) lacksEveryRoute(now time.Time, epochLength time.Duration) bool {
 }
 
 // hasRecentRoutedFailure does not count the time in which the seat's samples pause.
-func (s *seat) hasRecentRoutedFailure(now time.Time, epochLength time.Duration) bool {
+func (s *suspect) hasRecentRoutedFailure(now time.Time, epochLength time.Duration) bool {
 	return !s.routedFailureAt.IsZero() && min(now.Sub(s.routedFailureAt), now.Sub(s.pausedUntil)) < rules.GetDowntimeWatch(epochLength)
 }
 

@@ -140,7 +140,7 @@ func TestMissingRouteBackdatesNoSuspicion(t *testing.T) {
 
 func TestFrequentFailedLookupsShieldNoRefusingRelay(t *testing.T) {
 	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, rules.DowntimeSeatMessages: 0.7} {
-		requireRateBound(t, 0.15, 50, func(seed int) bool {
+		requireRateBound(t, 0.01, 50, func(seed int) bool {
 			model := newAuditModel(newPositions(1, modelRelay{}), seed)
 			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
 			ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, seatMessages))

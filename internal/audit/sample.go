@@ -52,6 +52,8 @@ type Sample struct {
 	LacksRoute bool
 	// awaitsRoutedDial stands for LacksRoute while retryMissingRoute repeats a dial.
 	awaitsRoutedDial bool
+	// needsRoute ends the sample without a result if its first dial has no route.
+	needsRoute bool
 
 	sampler *sampler
 	window  window

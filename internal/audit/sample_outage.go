@@ -74,6 +74,9 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 	switch {
 	case s.window.isBackup && (o.fault == subscribercore.FaultDisconnected && s.windowStart.IsZero()): // A full relay may displace a backup link.
 		return true
+	case s.LacksRoute && s.needsRoute && s.lastLinkID == 1:
+		s.cost = cost{} // Nothing has reached a relay.
+		return true
 	case !o.referenceAt.IsZero():
 		if isDue(now, o.confirmAt) && o.reference.IsAfter(s.latest) && s.getNextOwedTime().After(o.owedAt) {
 			// The relay has kept the declared rate so far. Doubling the wait bounds the dials.

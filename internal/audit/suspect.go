@@ -67,11 +67,14 @@ type suspect struct {
 	isAbsent    bool
 	// lacksRoute is true once a dial has failed because the auditor's host has no route to the relay.
 	lacksRoute bool
+	// routedFailureAt is when a seat's sample with a route last showed downtime.
+	routedFailureAt time.Time
 	// targetAt is when the copy of the target was requested, and requestedAt when the next one was, or zero.
 	targetAt, requestedAt time.Time
 	// unverified holds failed samples until a newer target shows what the relay owed.
-	unverified   []*Sample
-	runningCount int
+	unverified      []*Sample
+	runningCount    int
+	hasOpenedSample bool
 
 	allowances allowances
 	// rateSum over rateWeight is the relay's deliveries per second in recent samples, as of rateAt.

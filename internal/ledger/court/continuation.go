@@ -53,6 +53,8 @@ func (c *rules2) endOverdueCases() {
 		isStalled := service == ServiceDown && active.NeedsConnectionTest && panel.IsInterrupted && !isJury(panel) && CountVotes(panel).Guilty == 0
 		if isReleased || isStalled || active.Status == apiv1.CaseStatus_CASE_STATUS_VOTING && panel.DeadlineRound <= uint64(c.sealedRound) {
 			c.evaluatePanel(active, true)
+		} else if c.needsAnotherWatch(active) {
+			c.redrawPanel(active)
 		}
 	}
 	for len(c.flagQueue) > 0 && uint64(c.sealedRound) > c.flagQueue[0].waiting.QueuedRound+epochRounds {

@@ -46,7 +46,7 @@ func AllegesSilence(hint *apiv1.SamplingHint) bool {
 
 // needsSilenceWatch reports whether the bucket is too small for the ordinary first jury on a silent relay.
 func (c *rules2) needsSilenceWatch(waiting *apiv1.Case) bool {
-	return c.ledger.GetRulesVersion() >= 3 && AllegesSilence(waiting.SamplingHint) && !slices.ContainsFunc(waiting.Panels, isJury) && c.isTooSmallToSampleSilence()
+	return c.ledger.GetRulesVersion() >= 3 && AllegesSilence(waiting.SamplingHint) && !slices.ContainsFunc(waiting.Panels, isUnblockedJury) && c.isTooSmallToSampleSilence()
 }
 
 func (c *rules2) isTooSmallToSampleSilence() bool {
@@ -58,5 +58,5 @@ func (c *rules2) isTooSmallToSampleSilence() bool {
 func WatchesSilence(record *apiv1.Case) bool {
 	panel := GetCurrentPanel(record)
 	return isJury(panel) && panel.Task == taskSample && AllegesSilence(record.SamplingHint) && panel.SeatMessageBudget < rules.OutageSeatMessages/2 &&
-		!slices.ContainsFunc(record.Panels[:len(record.Panels)-1], isJury)
+		!slices.ContainsFunc(record.Panels[:len(record.Panels)-1], isUnblockedJury)
 }

@@ -99,3 +99,19 @@ func TestScreeningOutlastsASampleWhoseDialTimesOut(t *testing.T) {
 	require.Greater(t, getVotingPeriod(true, epochLength), epochLength+subscribercore.DefaultConnectTimeout)
 	require.Equal(t, 2*epochLength, getVotingPeriod(true, time.Hour))
 }
+
+func TestWatchThatAThirdOfItsSeatsBlocksIsDrawnAgain(t *testing.T) {
+	for abstainingCount, expectedPanelCount := range map[uint32]int{7: 1, 8: 2, 11: 1} {
+		f := newWatchedFixture(t, 3, 1_600_000)
+		f.ActivateRules3()
+		record := newSentinelRecord(100)
+		record.Charge, record.HasPathFaults, record.Samples.Hint = apiv1.Charge_CHARGE_UNAVAILABLE, true, court.NewSilenceHint()
+		caseID, err := f.SubmitSentinelRecord(1, record)
+		require.NoError(t, err)
+		f.advanceRounds(3)
+		f.castVotes(caseID, abstainingCount, abstain, false)
+		f.advanceRounds(int(epochLength / 4 / roundLength))
+		require.Len(t, f.GetCase(caseID).Panels, expectedPanelCount, "%d abstaining seats", abstainingCount)
+		require.True(t, court.WatchesSilence(f.GetCase(caseID)))
+	}
+}

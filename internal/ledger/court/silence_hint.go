@@ -66,6 +66,6 @@ func (c *rules2) updateSilenceHint(waiting *apiv1.Case) {
 // followsScreenedWatch reports whether the case's last panel was a first jury with the least budget, after a screening.
 func followsScreenedWatch(waiting *apiv1.Case) bool {
 	last := len(waiting.Panels) - 1
-	return waiting.RulesVersion >= 3 && len(waiting.SentinelEvidence) == 0 && last > 0 && slices.IndexFunc(waiting.Panels, isJury) == last &&
+	return waiting.RulesVersion >= 3 && len(waiting.SentinelEvidence) == 0 && last > 0 && slices.IndexFunc(waiting.Panels, isUnblockedJury) == last &&
 		waiting.Panels[last].Task == taskSample && waiting.Panels[last].SeatMessageBudget == leastSeatMessages
 }
