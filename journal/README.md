@@ -119,11 +119,10 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
-- [A refusing relay loses its pay but keeps its streams if a fifth or more of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
+- [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [`stream import` funds a second stream when an existing name ends with a space](bugs/import-duplicates-padded-name.md)
-- [One issuer that is cut off from the ledger makes its share of the jurors abstain, so cases expire](bugs/issuer-without-ledger-blocks-jurors.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
@@ -131,22 +130,16 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
-- [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too](bugs/sentinel-without-proxy-stops-audit.md)
-- [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
-- [With short epochs, one silent issuer makes every jury on a record expire](bugs/silent-issuer-expires-short-juries.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
-- [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
-- [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
 ### Not reproduced
 
@@ -261,6 +254,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An issuer's crash loses its receipts, so a dropper is paid](bugs/issuer-crash-pays-dropper.md)
 - [`subscribe NAME` cannot start while one of two issuers is down](bugs/issuer-failover-at-start.md)
 - [One sponsor's legal issuer list cuts its relays off from every ledger update](bugs/issuer-list-blinds-relays.md)
+- [One issuer that is cut off from the ledger makes its share of the jurors abstain, so cases expire](bugs/issuer-without-ledger-blocks-jurors.md)
 - [A repeated `relay join` bonded a second stake to a replaced key](bugs/join-repeat-bonds-twice.md)
 - [Jurors vote on a sponsor's record without sampling the accused](bugs/juror-votes-without-sample.md)
 - [Jurors abstain with a part of their budget unspent, and a dropper outlasts three epochs](bugs/jurors-abstain-with-unspent-budget.md)
@@ -344,6 +338,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
+- [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
 - [Peers with an audit proxy never flag an unreachable relay that has a host name](bugs/proxied-peers-ignore-unreachable-relay.md)
 - [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)
@@ -412,6 +407,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
 - [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
+- [A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too](bugs/sentinel-without-proxy-stops-audit.md)
 - [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
 - [Confirmed messages are unreadable after a service key change on an empty issuer](bugs/service-key-empty-issuer.md)
 - [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
@@ -421,9 +417,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
 - [A stream that short `publish` commands feed is never audited](bugs/short-publish-runs-report-no-rate.md)
 - [A relay that a periodic `publish` command cannot reach loses over half of its pay](bugs/short-runs-convict-following-relay.md)
+- [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
 - [Without a sentinel, a relay that forwards nothing outlasts three epochs in a small network](bugs/silence-without-sentinel-stays.md)
 - [A stop is sometimes paid wrongly while one ledger node's API drops packets](bugs/silent-api-misdates-stops.md)
+- [With short epochs, one silent issuer makes every jury on a record expire](bugs/silent-issuer-expires-short-juries.md)
 - [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
 - [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
@@ -482,9 +480,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One unreadable block keeps a ledger node from ever starting](bugs/unreadable-block-stops-node.md)
 - [`ledger repair` cannot rewrite a record in an unreadable block](bugs/unreadable-block-stops-repair.md)
 - [One unreadable block makes `ledger salvage` recover nothing](bugs/unreadable-block-stops-salvage.md)
+- [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [A relay whose WebSocket host name does not resolve is neither ejected nor suspended](bugs/unresolvable-websocket-url-stays-paid.md)
 - [A relay at an address to which nobody has a route is never accused, and is paid in full](bugs/unroutable-relay-is-paid.md)
 - [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
+- [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 - [A relay that never ran sat in the jury pool](bugs/unseen-relay-in-jury-pool.md)
 - [A node that cannot write its membership file stays ready, so founders on old directories still fork](bugs/unwritable-membership-file-permits-fork.md)
 - [A transaction at the end of a ledger outage takes effect from its start](bugs/update-after-outage-is-backdated.md)

@@ -51,8 +51,8 @@ type auditor struct {
 	sentinels   sentinelClients
 	forwarder   *reportForwarder
 	delays      delayMonitor
-	// hasLocalDialError stays set until retryLocalDials succeeds.
-	hasLocalDialError atomic.Bool
+	// These belong to watchOwnDials.
+	hasAnsweredSample, hasUnansweredSample, isIsolated atomic.Bool
 	// updateRequests takes a channel that followNetwork closes after its next update.
 	updateRequests chan chan struct{}
 	// sendProbe is set for a relay.

@@ -8,34 +8,60 @@ import (
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
-// recordLocalDialError takes a dial that failed on this host or at its proxy.
-func (a *auditor) recordLocalDialError(err error) {
-	if !a.hasLocalDialError.Swap(true) {
-		a.Logger.Warn("cannot open audit connections; check audit_proxy, audit_source_ip and the descriptor limit", "error", err)
+// testDialCount random relays must all be unreachable before a sentinel blames its own host.
+const testDialCount = 8
+
+func (a *auditor) canDial() bool { return !a.isIsolated.Load() }
+
+// recordSampleAnswer takes whether the target or a control has accepted a subscription of an ended sample.
+func (a *auditor) recordSampleAnswer(isAnswered bool) {
+	if isAnswered {
+		a.hasAnsweredSample.Store(true)
+	} else {
+		a.hasUnansweredSample.Store(true)
 	}
 }
 
-func (a *auditor) canDial() bool { return !a.hasLocalDialError.Load() }
-
-// retryLocalDials dials one of listAddresses in each tick while canDial is false, until ctx ends. A sentinel that has
-// left its relays to others takes no sample that would show its recovery.
-func (a *auditor) retryLocalDials(ctx context.Context, listAddresses func() []string) {
+// watchOwnDials tests the auditor's own path after a tick whose samples no relay answered, and in each tick while
+// canDial is false, until ctx ends. A sentinel that has left its relays to others takes no sample that would show its recovery.
+func (a *auditor) watchOwnDials(ctx context.Context, listAddresses func() []string) {
 	for retry.Sleep(ctx, traffic.GetTickInterval(a.epochLength)) == nil {
-		if a.canDial() {
+		// A bare connection shows a relay the address of the samples, so any answer saves the test.
+		hasAnswered, hasUnanswered := a.hasAnsweredSample.Swap(false), a.hasUnansweredSample.Swap(false)
+		if (hasAnswered || !hasUnanswered) && a.canDial() {
 			continue
 		}
-		addresses := listAddresses()
-		if len(addresses) == 0 {
-			continue
-		}
-		dialContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		socket, err := a.AuditDial(dialContext, "tcp", addresses[rand.IntN(len(addresses))])
-		if cancel(); err == nil {
-			_ = socket.Close()
-		}
-		if !isLocalDialError(err) || isMissingRoute(err) {
-			a.hasLocalDialError.Store(false)
-			a.Logger.Info("audit connections open again")
+		err := a.dialAnyAddress(ctx, listAddresses())
+		switch wasIsolated := a.isIsolated.Swap(err != nil); {
+		case ctx.Err() != nil:
+		case err != nil && !wasIsolated:
+			a.Logger.Warn("the sentinel reaches no relay, and takes no reports; check audit_proxy, audit_source_ip and the firewall", "error", err)
+		case err == nil && wasIsolated:
+			a.Logger.Info("the sentinel reaches relays again")
 		}
 	}
+}
+
+// dialAnyAddress returns nil if one of testDialCount concurrent dials succeeds, or addresses is empty.
+func (a *auditor) dialAnyAddress(ctx context.Context, addresses []string) (err error) {
+	if len(addresses) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	results := make(chan error, testDialCount)
+	for range testDialCount {
+		go func() {
+			socket, err := a.AuditDial(ctx, "tcp", addresses[rand.IntN(len(addresses))])
+			if results <- err; err == nil {
+				_ = socket.Close()
+			}
+		}()
+	}
+	for range testDialCount {
+		if err = <-results; err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package auditnode
 import (
 	"context"
 	"net"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,10 +41,11 @@ func TestAuditorNoticesTheFailureAndTheReturnOfItsProxy(t *testing.T) {
 			if time.Now().Before(repairedAt) {
 				return nil, transport.ErrProxyUnreachable
 			}
-			return nil, newDialError(syscall.ECONNREFUSED)
+			socket, _ := net.Pipe()
+			return socket, nil
 		})
 		addLedger(t, tested)
-		go tested.retryLocalDials(t.Context(), func() []string { return []string{"127.0.0.1:1"} })
+		go tested.watchOwnDials(t.Context(), func() []string { return []string{"127.0.0.1:1"} })
 		tested.runSample(t.Context(), time.Now(), newPeerSample(), nil)
 		time.Sleep(time.Minute / 2)
 		require.False(t, tested.canDial())

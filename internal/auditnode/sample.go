@@ -54,6 +54,8 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 			sample.DiscardDowntime()
 		}
 	}()
+	var isAnswered bool
+	defer func() { a.recordSampleAnswer(isAnswered) }()
 	run := &sampleRun{
 		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
 		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
@@ -63,10 +65,10 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
+			isAnswered = isAnswered || event.Kind == subscribercore.LinkAck
 			if event.isTarget && isMissingRoute(event.Err) {
 				sample.LacksRoute = true
 			} else if event.isTarget && isLocalDialError(event.Err) {
-				a.recordLocalDialError(event.Err)
 				run.executeActions(ctx, sample.EndEarly(run.clock.advanceTime(sample.GetWakeTime())))
 				continue
 			}

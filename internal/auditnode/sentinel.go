@@ -68,7 +68,7 @@ func (s *Sentinel) runCore(ctx context.Context, sponsorID uint32) {
 	tasks.Go(func() {
 		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.standby.listRelays(ctx, snapshot) })
 	})
-	tasks.Go(func() { a.retryLocalDials(ctx, s.listRelayAddresses) })
+	tasks.Go(func() { a.watchOwnDials(ctx, s.listRelayAddresses) })
 	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(sponsorID)))
 	tasks.Wait()
 }

@@ -44,5 +44,7 @@ The test is somewhat less strict than that promise. Its claims are 161 s and 195
 | `estimateDowntime` ignores `unknownAt` | passes | neither |
 | `DeliveryLossMs` is the whole epoch | passes | neither |
 
-It lacks a period without a route between two failures with one, of which `unknownAt` keeps up to `T/10` out of the claim, and a limit on `DeliveryLossMs`.
-On real processes, [failures in periods](periodic-failed-lookups-shield-dropper.md) still shield the relay.
+`TestMissingRouteBetweenRoutedFailuresIsNotClaimed` was added for the last two.
+
+**Later.** A sentinel's accusation dated its downtime from samples without a route, and the ledger counts an intermittent fault's excuse from that date. It now states
+only the routed failures (`TestMissingRouteBackdatesNoSuspicion`). [Failures in periods](periodic-failed-lookups-shield-dropper.md) needed further fixes.

@@ -1,4 +1,4 @@
-# A refusing relay loses its pay but keeps its streams if a fifth or more of the lookups of its name fail
+# In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail
 
 Status: open
 
@@ -8,11 +8,20 @@ Status: open
 
 **Symptom.** That reproduction ran once with NXDOMAIN for half of the lookups (`T` = 20 s). After six epochs and two verdicts of `unpaid` the relay was active.
 It had kept 2% of five epochs' pay. That run had the [repeated dials](repeated-dial-hides-missing-route.md). Without them a fifth of the lookups
-suffices: the relay stayed in two of two runs, and kept 12% to 14%. The second release ejects it, but also ejects a relay for its auditors' lack of a route.
+sufficed: the relay stayed in two of two runs, and kept 12% to 14%. The second release ejects it, but also ejects a relay for its auditors' lack of a route.
 
-**Cause.** Not traced. The first verdict was no shared outage. Samples without a route use a seat's budget and time, and prove nothing, so seats probably
-end before the others prove intermittent downtime. In the audit model, with 40% of the samples without a route, a seat used up 500 messages without that vote.
+**Cause.** A failed lookup proves nothing, so half of them halve the loss that a juror can see. A seat of this network, with 1.3 million deliveries an epoch, has under
+300 messages. That barely proves intermittent downtime at the full loss.
 
-**Failed attempt.** Sampling at the budget's full rate while the proof is pending helped in the model and was kept, but is not enough.
+**Tried.** The [five savings](periodic-failed-lookups-shield-dropper.md) that fixed failures in periods. With them the relay still stayed, and kept 29% of its pay.
+These are the modelled seats, of 50, that vote to eject:
+
+| seat's messages | no failed lookup | a fifth | half |
+|---|---|---|---|
+| 190 | 26 | 9 | 0 |
+| 300 | 50 | 50 | 24 |
+| 600 | 50 | 50 | 50 |
+
+What remains is thus the [size that path faults need](path-fault-droppers-stay.md), of which `status` warns.
 
 **Test.** test/reproductions/core/frequent-failed-lookups-delay-ejection.sh.

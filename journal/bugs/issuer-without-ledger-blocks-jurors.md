@@ -1,6 +1,6 @@
 # One issuer that is cut off from the ledger makes its share of the jurors abstain, so cases expire
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises.
 
@@ -14,6 +14,9 @@ The second release ejects it, because its jurors [voted without a sample](juror-
 **Cause.** `routeAuditRequest` (internal/issuer/audit_ticket.go) forwards a juror's request to the issuer that its node key selects, and returns any error that one answers with.
 Without the ledger, `findSeatBudget` answers `unavailable`. The juror's second attempt, at another issuer, is forwarded there too.
 
-**Possible fix** (not tried). Serve the request locally after `unavailable`, as after a failed connection.
+**Fix.** After `unavailable`, as after a failed connection, the issuer serves the request itself, and does so for an epoch without asking again.
+The dropper was ejected after 4 s.
 
-**Test.** test/reproductions/core/issuer-without-ledger-blocks-jurors.sh.
+**Cost.** For that epoch an auditor can spend its budget once at each issuer.
+
+**Test.** `TestIssuerReplacesABudgetKeeperWithoutALedger` in internal/sponsornode.

@@ -26,10 +26,35 @@ registered sentinel halves the bucket even while it is down. A later jury starts
 **Tried.** Seats now spend their whole budget, which moved the limit a little. Sampling past the epoch added nothing to that, because the test is then
 charged a second allowance. A later jury that waits for as large a budget as the first starts too late: 285 of 300 for 283, and 5 for 1.
 
-**Not tried.** A proof that seats or successive juries share, which needs a new bound for an honest relay; returning a crashed sentinel's
-share to the panels; a warning that follows the fastest stream.
+**Partial fix.** The first table precedes it. A jury seat that affords under 55 samples no longer buys speed (internal/audit/juror_small_budget.go):
+
+- It tests one penalty instead of a mixture of four, of which three need more samples than it has.
+- It spends its budget evenly over the epoch, not mostly in the first half, so each failure weighs up to twice as much.
+- It fits its window to the batches that it sees: shorter on a steady fast stream, and longer on a bursty one. One short window for both made bursts worse.
+
+Every sample was also charged for half of its handshake, although a round trip is at most a third of one. These are runs of 20 in virtual time that did not
+eject within three epochs. Half of the deliveries stands for a crashed sentinel's half of the bucket.
+
+| messages/s | loss | deliveries an epoch | 70 ms round trips: before, after | 2 ms: before, after |
+|---|---|---|---|---|
+| 100 | 10% | 0.74 million | 20, 0 | 0, 0 |
+| 1,400 | 12% | 3.8 million | 12, 0 | 0, 0 |
+| 2,000 | 12% | 3.8 million | 20, 2 | 0, 0 |
+| 4,000 | 30% | 3.8 million | 20, 0 | 0, 0 |
+| 4,000 | 12% | 3.8 million | 20, 20 | 19, 0 |
+| 1,000, written every 40 ms | 30% | 3.6 million | 20, 0 | 0, 0 |
+| 1,000, written every 40 ms | 20% | 3.6 million | 20, 18 | 18, 5 |
+| 1,000, written every 100 ms | 30% | 3.6 million | 20, 20 | 20, 19 |
+| 250, written every 40 ms | 12% | 3.7 million | 20, 0 | 0, 0 |
+| 250, written every 40 ms | 12% | 1.85 million | 20, 17 | 17, 4 |
+
+Audit messages stayed under 0.69%. On real processes the last row of the first table failed in one of three runs.
+
+**Rejected by arithmetic.** A proof that seats share must allow for colluders who claim any evidence. At the same error, 17 seats with an e-value of 8 could replace 14
+with 250. That saves a quarter of each seat's samples, and needs nearly every honest seat. Returning a crashed sentinel's share at once lets a window of three
+epochs spend 1.2%, if the sentinel has just emptied its bucket. Returning it after three silent epochs would be sound, and was not tried.
 
 **Workaround.** Keep a sentinel running. It pays for one proof, not 21.
 
-**Test.** `TestJuryEjectsADropperOfAFastStream` in internal/sim/trials, an expected failure in virtual time at 4,000 messages/s. Its controls
-have 400 messages/s, or a sentinel.
+**Tests.** `TestJuryEjectsADropperOfAFastStream` in internal/sim/trials has an expected failure for 12% of 4,000 messages/s, and requires two of the
+corrected rows. internal/audit/juror_small_budget_test.go tests the error bound of such seats.

@@ -1,6 +1,6 @@
 # A refusing relay keeps its streams if the lookups of its name fail for one second in five
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -10,7 +10,28 @@ Status: open
 server answered NXDOMAIN for 1 s in every 5 s, instead of for a random 20% of the lookups (`T` = 20 s). In two of two runs the relay was active throughout six epochs,
 with two verdicts of `unpaid`. It had kept 31% and 29% of five epochs' pay, with one case still open.
 
-**Cause.** Not traced. Those runs had the [repeated dials](repeated-dial-hides-missing-route.md), whose three attempts all fell into one failure of the name server.
-Seats then probably lack evidence, as in [frequent-failed-lookups-delay-ejection](frequent-failed-lookups-delay-ejection.md).
+**Causes.** A seat of this network has under 300 messages, and failed lookups wasted them in five ways.
 
-**Test.** test/reproductions/core/periodic-failed-lookups-shield-dropper.sh.
+1. A refused sample dials twice, and lacked a route if either lookup failed.
+2. A sample whose first dial had no route still asked a control and dialed again, although the seat then discarded it.
+3. A handshake without a route started a survey of 60 messages, up to three times.
+4. Handshakes every `T/40` took a third of the budget, although only samples showed the fault.
+5. Three handshakes in a row without a route ended the seat with a ballot that cannot eject. Any rate of failures soon produces three.
+
+**Fix.**
+
+1. If only the confirming dial lacks a route, the sample dials again, up to four times and within the same deadline. It counts as routed only once such a dial has had
+   a route and failed. Each dial is a link of its own, so unlike the [earlier attempt](repeated-dial-hides-missing-route.md) none hides a missing route.
+2. While routed samples fail, one whose first dial has no route ends at once, at no cost.
+3. Such a handshake starts no survey.
+4. Once samples prove a fault that no routed handshake has shown, handshakes are `T/20` to `T/10` apart.
+5. The accused has no route at all only if no routed sample has failed for `T/2` either.
+
+A seat with few samples also uses [one penalty](jury-cannot-afford-fast-stream.md). Of 50 modelled seats with 300 messages, against a fifth of failed
+lookups, 4 voted to eject with changes 1 and 3, 43 with 4 and 5 too, and 50 with all. On real processes the second jury then ejected the relay. Without change 2
+and the single penalty it did so in only one of two runs.
+
+**Cost.** A relay that refuses, and then loses its name, is suspended up to `T/2` later. In this network the ejection takes over three epochs, and
+[half of the lookups](frequent-failed-lookups-delay-ejection.md) still shield the relay.
+
+**Tests.** `TestFrequentFailedLookupsShieldNoRefusingRelay` and `TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial` in internal/audit.

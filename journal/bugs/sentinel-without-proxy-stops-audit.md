@@ -1,6 +1,6 @@
 # A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises.
 
@@ -15,7 +15,10 @@ A firewall that drops the first sentinel's connections to the relays has the sam
 **Cause** (read). `acceptReport` (internal/auditnode/report_service.go) answers relays and standbys whether or not the sentinel's
 samples reach a relay. Its failed dials count against nobody (`isLocalDialError`). So the standby leaves the shard to it, and the peers hand over every report.
 
-**Possible fix** (not tried). Answer `unavailable`, and log a warning, while the latest dials to all relays have failed. `hasRunningSentinel` (internal/issuer)
-tests only a handshake, so it would still hold peers to the small budget.
+**Fix.** After `T/20` in which no relay answered any of its samples, a sentinel dials eight random relays. If all fail it logs a warning, hands its reports to
+another sentinel or answers `unavailable`, and repeats the test every `T/20`. That covers a firewall as well as a proxy. The standby then had the dropper ejected in 11 s.
 
-**Test.** test/reproductions/core/sentinel-without-proxy-stops-audit.sh.
+**Cost.** The test shows those relays the audit address. Reports from before it are lost. Without a standby the issuer still holds peers to the budget of a watched
+stream, because `hasRunningSentinel` tests only a handshake. In a small network they may then not afford a check.
+
+**Tests.** `TestAuditorNoticesTheFailureAndTheReturnOfItsProxy` and `TestOneSentinelGetsEachReport` in internal/auditnode.

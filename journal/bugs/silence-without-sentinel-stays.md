@@ -44,5 +44,8 @@ One run of `demo-without-sentinel` on real processes exited with 0. It ejected t
 with most of a case's weight or adverse seats can obtain a useless watch of a relay that skips, which costs about 550 messages and one of the case's two redraws.
 A relay that breaks its silence during the watch gets ordinary juries, as before.
 
+**Later.** Colluders hold eight seats on 0.8% of juries. Such a watch could only obtain a second jury, which ended after the third epoch; seed 44 of the demo
+showed that. Under rules 3 the ledger draws it again after `T/20 + 5 s`, which uses one redraw (`TestWatchThatAThirdOfItsSeatsBlocksIsDrawnAgain`).
+
 **Test.** `TestRelayThatForwardsNothingIsEjectedWithoutASentinel` and `TestDemoWithoutASentinelEjectsItsDroppers` in internal/sim/trials;
 `TestOnlyTheFirstJuryWatchesASilenceThatFlagsAllege` and `TestFalseFlagsOfSilenceCostLessBudgetAndTheSameDeposits` in internal/ledger/court.

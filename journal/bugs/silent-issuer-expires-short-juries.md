@@ -1,6 +1,6 @@
 # With short epochs, one silent issuer makes every jury on a record expire
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises.
 
@@ -13,6 +13,9 @@ The second release ejects it, because its jurors [voted without a sample](juror-
 **Cause** (read). `requestTickets` (internal/auditnode/ticket_source.go) asks the home issuer first in every request, and waits 5 s. The other issuer then waits 3 s more
 for the silent one if that keeps the juror's budgets (`routeAuditRequest`). A jury on a record has `T/4`, so epochs under about 40 s should be affected.
 
-**Possible fix** (not tried). Both could try an issuer last for a while after its timeout, as `reportForwarder` does with sentinels.
+**Fix.** After a failure, an auditor asks the substitute first for an epoch, and an issuer [skips the silent one](issuer-without-ledger-blocks-jurors.md) for as long.
+The dropper was ejected after 17 s.
 
-**Test.** test/reproductions/core/silent-issuer-expires-short-juries.sh.
+**Cost.** An auditor's first request in an epoch still waits, so with short epochs a first case can expire.
+
+**Test.** `TestSilentIssuerCostsOneTimeoutAnEpoch` in internal/auditnode.

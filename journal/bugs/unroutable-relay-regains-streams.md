@@ -1,6 +1,6 @@
 # In a small network an unroutable relay's first suspension lapses, and it is paid until the second
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -21,7 +21,12 @@ found downtime. In one run the relay then kept 28% of its pay in the six epochs,
 **Rejected by argument.** Waiting after the first verdict, or in any shared outage, would leave an honest relay unpaid for epochs after one
 excused outage of its name server, or after a partition. Deducting the time between two verdicts would take pay for time that nobody examined.
 
-**Cost.** A relay that is repaired after the second verdict stays suspended until a jury has the budget to reach it.
+**Fix.** The connection test that follows a first such suspension does not wait for the bucket, and gets at least the least seat budget. It keeps the relay
+suspended while it runs, and frees a repaired one at once. A handshake without a route also starts no survey of 30 relays, whose result the ballot never
+carried. The reproduction's relay then kept nothing in the six epochs.
 
-**Test.** test/reproductions/core/unroutable-relay-regains-streams.sh shows what remains; `MESSAGES_PER_S=200` gives the larger network.
-`TestRepeatedSuspensionForAMissingRouteWaitsForTheJury` in internal/ledger/state covers the partial fix.
+**Cost.** That one jury may exceed the bucket, by 21 seats of 24 messages and their further handshakes. A relay that is repaired after the second verdict stays
+suspended until a jury has the budget to reach it.
+
+**Tests.** `TestFirstSuspensionForAMissingRouteLapsesOnlyAfterARepair` and `TestRepeatedSuspensionForAMissingRouteWaitsForTheJury` in internal/ledger/state, and
+`TestHandshakeWithoutARouteCostsNoSurvey` in internal/audit.
