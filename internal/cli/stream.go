@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -26,13 +27,23 @@ type streamCommands struct {
 	URL    streamURLCommand    `cmd:"" name:"url" help:"Print the URL that subscribers need."`
 }
 
+func isStreamOpen(stream *apiv1.Stream) bool {
+	return stream.GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN
+}
+
 func (f sponsorSelector) findStream(s *session, name string) (*apiv1.Stream, error) {
 	sponsorID, err := f.findSponsorID(s)
 	if err != nil {
 		return nil, err
 	}
 	return query(s, func(ledger *client.Client, ctx context.Context, name string) (*apiv1.Stream, error) {
-		return ledger.GetStreamByName(ctx, sponsorID, streamlist.NormalizeName(name))
+		normalized := streamlist.NormalizeName(name)
+		if name != normalized { // The API accepts any form.
+			if stream, err := ledger.GetStreamByName(ctx, sponsorID, name); isStreamOpen(stream) || err != nil && !errors.Is(err, client.ErrNotFound) {
+				return stream, err
+			}
+		}
+		return ledger.GetStreamByName(ctx, sponsorID, normalized)
 	}, name)
 }
 
@@ -134,7 +145,7 @@ func (c *streamTopUpCommand) findEarlierTopUp(s *session, key identity.PrivateKe
 		if err != nil {
 			return 0, err
 		}
-		if stream.Settings.Name != streamlist.NormalizeName(c.Name) {
+		if streamlist.NormalizeName(stream.Settings.Name) != streamlist.NormalizeName(c.Name) {
 			continue
 		}
 		// An expired copy is never applied, and only reads the first result.

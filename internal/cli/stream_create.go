@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -69,6 +70,13 @@ func (c *streamCreateCommand) Run(s *session) error {
 	settings.Name, settings.PayPerEpoch = streamlist.NormalizeName(c.Name), c.PayPerEpoch
 	if err := state.ValidateStreamSettings(settings); err != nil {
 		return usageError{err}
+	}
+	if settings.Name != c.Name {
+		if existing, err := (sponsorSelector{sponsorKeyFlag: c.sponsorKeyFlag}).findStream(s, c.Name); err == nil {
+			settings.Name = existing.Settings.Name
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
 	}
 	orders := []*apiv1.StreamOrder{{Settings: settings, TotalFunding: c.Funding}}
 	if err := warnAboutVacancies(s, orders); err != nil {
@@ -188,6 +196,12 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			return nil, err
 		}
 	}
+	openNamesByCell := map[string]string{}
+	for name, stream := range existing {
+		if isStreamOpen(stream) {
+			openNamesByCell[streamlist.NormalizeName(strings.TrimSpace(name))] = name
+		}
+	}
 	plan := new(importPlan)
 	for _, order := range orders {
 		stream := existing[order.Settings.Name]
@@ -197,6 +211,9 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			if printed := output.EscapeFormulas(order.Settings.Name); existing[printed].GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN {
 				return nil, newUsageError("the row for the new stream %q may mean the open stream %q: write that name as %q, or use `stream create`",
 					order.Settings.Name, printed, output.EscapeFormulas(printed))
+			}
+			if openName, exists := openNamesByCell[order.Settings.Name]; exists {
+				return nil, newUsageError("the row for the new stream %+q may mean the open stream %+q, which no row can name: use `stream create`", order.Settings.Name, openName)
 			}
 			stream = nil
 			plan.createdCount++

@@ -38,7 +38,10 @@ func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.Public
 	}
 	isNamed := make(map[string]bool, len(f.Names))
 	for _, name := range f.Names {
-		if name = streamlist.NormalizeName(name); streams[name] == nil {
+		if !isStreamOpen(streams[name]) {
+			name = streamlist.NormalizeName(name)
+		}
+		if streams[name] == nil {
 			return nil, fmt.Errorf("%w: stream named %q", client.ErrNotFound, name)
 		} else if !skipsClosed && streams[name].Status != apiv1.StreamStatus_STREAM_STATUS_OPEN {
 			return nil, transaction.Reject(transaction.WrongState, "stream %q is closed", name)

@@ -1,0 +1,28 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+)
+
+func TestPaddedOrDecomposedNameIsNotFundedTwice(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	for _, name := range []string{"scores ", "Zu\u0308rich"} {
+		f.submit(f.sponsor, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{{TotalFunding: 1000, Settings: &apiv1.StreamSettings{
+			Name: name, PayPerEpoch: 5, RelayCount: 5, DeadlineMs: 5000, PublisherKey: f.sponsor.Public().Bytes(),
+		}}}})
+		balance := f.getBalance(f.sponsor.Public())
+		outcome := f.run("stream", "import", f.writeFile("streams.csv", "name,pay_per_epoch,funding\n\""+name+"\",5,1000\n"))
+		require.Equal(t, 2, outcome.exitCode, name)
+		require.Contains(t, outcome.error, "may mean the open stream")
+		f.mustRun("stream", "create", name, "--pay-per-epoch", "5", "--funding", "1000")
+		require.Equal(t, balance, f.getBalance(f.sponsor.Public()), name)
+		f.mustRun("stream", "top-up", name, "5")
+	}
+	f.mustRun("stream", "close", "scores ", "Zu\u0308rich")
+}
