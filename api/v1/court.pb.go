@@ -2998,10 +2998,12 @@ type EpochPay struct {
 	// The part of paid_ms that verdicts found to be downtime.
 	DownMs int64 `protobuf:"varint,4,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
 	// The last of those verdicts.
-	CaseId        uint64        `protobuf:"varint,5,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
-	Sponsors      []*SponsorPay `protobuf:"bytes,6,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CaseId   uint64        `protobuf:"varint,5,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	Sponsors []*SponsorPay `protobuf:"bytes,6,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	// Rules 3. The earlier verdicts that wait for the settlement: each one's case_id, and the down_ms up to it.
+	PendingDeductions []*PayDeduction `protobuf:"bytes,20,rep,name=pending_deductions,json=pendingDeductions,proto3" json:"pending_deductions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EpochPay) Reset() {
@@ -3072,6 +3074,13 @@ func (x *EpochPay) GetCaseId() uint64 {
 func (x *EpochPay) GetSponsors() []*SponsorPay {
 	if x != nil {
 		return x.Sponsors
+	}
+	return nil
+}
+
+func (x *EpochPay) GetPendingDeductions() []*PayDeduction {
+	if x != nil {
+		return x.PendingDeductions
 	}
 	return nil
 }
@@ -3501,14 +3510,15 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x11deducted_until_ms\x18\x06 \x01(\x03R\x0fdeductedUntilMs\x12(\n" +
 	"\x10notice_end_round\x18\a \x01(\x04R\x0enoticeEndRound\x12%\n" +
 	"\x0emaintenance_ms\x18\b \x01(\x03R\rmaintenanceMs\x12D\n" +
-	"\x0eexempt_periods\x18\t \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\rexemptPeriods\"\xbf\x01\n" +
+	"\x0eexempt_periods\x18\t \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\rexemptPeriods\"\x8b\x02\n" +
 	"\bEpochPay\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\x12\x1b\n" +
 	"\tunpaid_ms\x18\x03 \x01(\x03R\bunpaidMs\x12\x17\n" +
 	"\adown_ms\x18\x04 \x01(\x03R\x06downMs\x12\x17\n" +
 	"\acase_id\x18\x05 \x01(\x04R\x06caseId\x125\n" +
-	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\xda\x03\n" +
+	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\x12J\n" +
+	"\x12pending_deductions\x18\x14 \x03(\v2\x1b.streamjury.v1.PayDeductionR\x11pendingDeductions\"\xda\x03\n" +
 	"\n" +
 	"SponsorPay\x12\x1d\n" +
 	"\n" +
@@ -3679,14 +3689,15 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	13, // 43: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
 	13, // 44: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
 	35, // 45: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	27, // 46: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	27, // 47: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	36, // 48: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	28, // 46: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
+	27, // 47: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	27, // 48: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	36, // 49: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }

@@ -781,6 +781,13 @@ func (m *EpochPay) CloneVT() *EpochPay {
 		}
 		r.Sponsors = tmpContainer
 	}
+	if rhs := m.PendingDeductions; rhs != nil {
+		tmpContainer := make([]*PayDeduction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PendingDeductions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2121,6 +2128,23 @@ func (this *EpochPay) EqualVT(that *EpochPay) bool {
 			}
 			if q == nil {
 				q = &SponsorPay{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.PendingDeductions) != len(that.PendingDeductions) {
+		return false
+	}
+	for i, vx := range this.PendingDeductions {
+		vy := that.PendingDeductions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PayDeduction{}
+			}
+			if q == nil {
+				q = &PayDeduction{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -4463,6 +4487,20 @@ func (m *EpochPay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PendingDeductions) > 0 {
+		for iNdEx := len(m.PendingDeductions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PendingDeductions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Sponsors) > 0 {
 		for iNdEx := len(m.Sponsors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Sponsors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5583,6 +5621,12 @@ func (m *EpochPay) SizeVT() (n int) {
 		for _, e := range m.Sponsors {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PendingDeductions) > 0 {
+		for _, e := range m.PendingDeductions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -11590,6 +11634,40 @@ func (m *EpochPay) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sponsors = append(m.Sponsors, &SponsorPay{})
 			if err := m.Sponsors[len(m.Sponsors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingDeductions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingDeductions = append(m.PendingDeductions, &PayDeduction{})
+			if err := m.PendingDeductions[len(m.PendingDeductions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -8,13 +8,13 @@ func ExplainCase(record *apiv1.Case) string {
 	switch record.Verdict {
 	case apiv1.Verdict_VERDICT_ACQUITTED:
 		if panel.GetTask() == taskConnect {
-			return "A majority of seats reached the relay. The case cost it nothing."
+			return "A majority of seats reached the relay." + explainCost(record, "it")
 		}
-		return "A majority of seats found the relay innocent. The case cost it nothing."
+		return "A majority of seats found the relay innocent." + explainCost(record, "it")
 	case apiv1.Verdict_VERDICT_DISMISSED:
 		return "The screening panel saw no fault, so no jury was drawn. The case cost the relay nothing."
 	case apiv1.Verdict_VERDICT_EXPIRED:
-		return explainExpiry(record) + " The case cost the relay nothing."
+		return explainExpiry(record) + explainCost(record, "the relay")
 	case apiv1.Verdict_VERDICT_UNPAID:
 		return "A majority of seats found downtime. The relay loses the pay for that time, and keeps its streams and its stake."
 	case apiv1.Verdict_VERDICT_SUSPENDED:
@@ -31,6 +31,16 @@ func ExplainCase(record *apiv1.Case) string {
 		return "The case is open, and a panel is examining the relay."
 	}
 	return "The case is open, and waits for a panel."
+}
+
+// explainCost is for a verdict without a penalty. subject names the accused.
+func explainCost(record *apiv1.Case, subject string) string {
+	for _, panel := range record.Panels {
+		if panel.GetDowntime().GetDownMs() > 0 {
+			return " The case cost " + subject + " only the pay for the downtime that an earlier jury found."
+		}
+	}
+	return " The case cost " + subject + " nothing."
 }
 
 func explainExpiry(record *apiv1.Case) string {

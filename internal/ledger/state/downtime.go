@@ -180,6 +180,9 @@ func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.D
 		if overlapMs == 0 {
 			continue
 		}
+		if s.rules.deductsByCase && earned.Epoch >= s.header.Epoch && earned.DownMs > 0 && earned.CaseId != uint64(caseID) {
+			earned.PendingDeductions = append(earned.PendingDeductions, &apiv1.PayDeduction{CaseId: earned.CaseId, DownMs: earned.DownMs})
+		}
 		earned.DownMs += int64(protocol.Amount(downMs).Scale(uint64(overlapMs), uint64(period.EndedAtMs-period.StartedAtMs)))
 		if earned.CaseId = uint64(caseID); earned.Epoch < s.header.Epoch {
 			s.settleDowntime(r, earned)
@@ -192,6 +195,10 @@ func (s *State) settleDowntime(r *relay, earned *apiv1.EpochPay) {
 	if earned.DownMs == 0 || earned.PaidMs == 0 {
 		return
 	}
-	cause := &apiv1.PayDeduction{CaseId: earned.CaseId, DownMs: min(earned.DownMs, earned.PaidMs)}
-	s.emitDeductions(s.raiseDeductions(r, earned, cause, earned.Sponsors...)...)
+	for _, verdict := range append(earned.PendingDeductions, &apiv1.PayDeduction{CaseId: earned.CaseId, DownMs: earned.DownMs}) {
+		earned.DownMs = verdict.DownMs
+		cause := &apiv1.PayDeduction{CaseId: verdict.CaseId, DownMs: min(earned.DownMs, earned.PaidMs)}
+		s.emitDeductions(s.raiseDeductions(r, earned, cause, earned.Sponsors...)...)
+	}
+	earned.PendingDeductions = nil
 }

@@ -259,3 +259,23 @@ func TestVerdictSuspendsNoRelayThatReturnedDuringTheVote(t *testing.T) {
 	require.Contains(t, n.listVerdicts(), apiv1.Verdict_VERDICT_SUSPENDED)
 	n.requireStatus(relayActive)
 }
+
+func TestEachCaseOfAnEpochHasItsOwnDeduction(t *testing.T) {
+	const interval = epochLength / 3
+	n := launchCourtNetwork(t)
+	for range 2 {
+		n.runAudits(interval)
+		n.submitRecord(n.accusedID, &apiv1.DowntimePeriod{
+			StartedAtMs: int64(n.GetTime().Add(-interval)), EndedAtMs: int64(n.GetTime()), DownMs: interval.Milliseconds() / 10,
+		})
+	}
+	n.runAudits(2 * interval)
+	require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_UNPAID, apiv1.Verdict_VERDICT_UNPAID}, n.listVerdicts())
+	amountsByCase := map[uint64]uint64{}
+	for _, event := range n.Events {
+		for _, deduction := range event.GetCourt().GetDeductions() {
+			amountsByCase[deduction.CaseId] += deduction.Amount
+		}
+	}
+	require.InDeltaMapValues(t, map[uint64]uint64{1: positionPay / 30, 2: positionPay / 30}, amountsByCase, 1)
+}

@@ -74,6 +74,8 @@ type ruleSet struct {
 	datesPresenceReports bool
 	// countsJoinedEpochsOnce keeps the epochs before a ledger outage open to claims and verdicts, however long it lasts.
 	countsJoinedEpochsOnce bool
+	// deductsByCase gives each verdict of an epoch its own deduction, where rules 2 name only the last.
+	deductsByCase bool
 	// correctsGenesisTime lets the first seal precede created_at_ms.
 	correctsGenesisTime bool
 	// undoesReplacements lets the removal of a ledger member that never started bring back the one that it replaced.
@@ -161,6 +163,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.decidesSilenceOnContact = true
 		rules.datesPresenceReports = true
 		rules.countsJoinedEpochsOnce = true
+		rules.deductsByCase = true
 		rules.correctsGenesisTime = true
 		rules.undoesReplacements = true
 		rules.exemptsLongAbsences = true
