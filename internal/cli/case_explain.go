@@ -39,6 +39,8 @@ func (c *caseExplainCommand) Run(s *session) error {
 	load, source := c.queryCase, "ledger node"
 	if c.Export != "" {
 		load, source = c.replayCase, "verified export"
+	} else if c.genesisHashFlag != (genesisHashFlag{}) {
+		return newUsageError("--genesis-hash, --checkpoint and --extends need --export")
 	}
 	file, err := load(s)
 	if err != nil {

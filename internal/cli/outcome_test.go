@@ -135,3 +135,12 @@ func TestVerifyRefusesAnEmptyReferenceAndAcceptsACheckpoint(t *testing.T) {
 		require.Equal(t, expectedCode, outcome.exitCode, outcome.error)
 	}
 }
+
+func TestCaseExplainRefusesATrustAnchorWithoutAnExport(t *testing.T) {
+	hash := strings.Repeat("1", 64)
+	for flag, value := range map[string]string{"--genesis-hash": hash, "--checkpoint": "1:" + hash, "--extends": "earlier.export"} {
+		outcome := runCommand(t, "", "case", "explain", "1", flag, value)
+		require.Equal(t, 2, outcome.exitCode, flag)
+		require.Contains(t, outcome.error, "need --export", flag)
+	}
+}
