@@ -34,6 +34,9 @@ func download[Request any](
 	request *Request, output io.Writer,
 ) error {
 	return c.retry(ctx, func(current *attempt) error {
+		if err := probeNode(ctx, current); err != nil {
+			return err
+		}
 		writtenBytes := 0
 		err := receiveStream(ctx, c, current, downloadSilenceTimeout, method, request, func(chunk *apiv1.FileChunk) error {
 			writtenBytes += len(chunk.Data)
@@ -48,4 +51,12 @@ func download[Request any](
 		}
 		return err
 	})
+}
+
+// probeNode returns an error if the attempt's node is silent, which a download would notice only after downloadSilenceTimeout.
+func probeNode(ctx context.Context, current *attempt) error {
+	ctx, cancel := context.WithTimeout(ctx, current.timeout)
+	defer cancel()
+	_, _ = current.node.getService().GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{}) // The download meets any other failure too.
+	return ctx.Err()
 }

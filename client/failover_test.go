@@ -33,6 +33,7 @@ type fakeNode struct {
 	export func(*connect.ServerStream[apiv1.FileChunk]) error
 	// hasNoMethods makes the node answer as an earlier release does to a method that it lacks.
 	hasNoMethods bool
+	isSilent     bool
 }
 
 func (n fakeNode) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
@@ -57,6 +58,8 @@ func newClient(t *testing.T, nodes ...fakeNode) *client.Client {
 		_, handler := apiv1connect.NewLedgerServiceHandler(node)
 		if node.hasNoMethods {
 			handler = http.NotFoundHandler()
+		} else if node.isSilent {
+			handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
 		}
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2, server.TLS = true, transport.NewServerConfig(certificate)
@@ -230,3 +233,15 @@ func TestExportFailsOverOnlyBeforeItsFirstByte(t *testing.T) {
 }
 
 func getError[Response any](_ Response, err error) error { return err }
+
+func TestDownloadLeavesASilentNodeAfterTheAttemptTimeout(t *testing.T) {
+	t.Parallel()
+	ledger := newClient(t, fakeNode{isSilent: true}, fakeNode{isSilent: true}, fakeNode{export: func(stream *connect.ServerStream[apiv1.FileChunk]) error {
+		return stream.Send(&apiv1.FileChunk{Data: []byte("history")})
+	}})
+	ctx, cancel := context.WithTimeout(t.Context(), 29*time.Second) // A download's own timeout is 30 s.
+	defer cancel()
+	var output bytes.Buffer
+	require.NoError(t, ledger.Export(ctx, &output))
+	require.Equal(t, "history", output.String())
+}

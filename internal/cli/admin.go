@@ -37,14 +37,21 @@ type adminLaunchCommand struct {
 }
 
 func (c *adminLaunchCommand) Run(s *session) error {
+	key, err := c.loadAdminKey()
+	if err != nil {
+		return err
+	}
+	if _, err := s.connectAs(key); err != nil {
+		return err
+	}
 	if c.At.IsZero() {
-		// The query waits for a majority, which may take longer than launchDelay.
+		// The query finds a node with a majority for this connection, which may take longer than launchDelay.
 		if _, err := s.getNetwork(); err != nil {
 			return err
 		}
 		c.At = time.Now().Add(launchDelay).Truncate(time.Second)
 	}
-	if _, err := c.submitAsAdmin(s, &apiv1.LaunchNetwork{LaunchTimeMs: c.At.UnixMilli()}); err != nil {
+	if _, err := s.submit(key, &apiv1.LaunchNetwork{LaunchTimeMs: c.At.UnixMilli()}); err != nil {
 		return err
 	}
 	return s.printRecord(output.NewRecord("launch_time", c.At))

@@ -50,6 +50,9 @@ func (f requestKeyFlag) submitOnce(s *session, prepareAction func() (identity.Pr
 		expiry, deadline = keyExpiry, "before "+keyExpiry.Format(time.RFC3339)
 	}
 	signer, action, err := prepareAction()
+	if err == nil && !isGenerated {
+		expiry, err = s.extendExpiry(signer, expiry)
+	}
 	if err == nil {
 		body := transaction.NewBody(action)
 		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(requestKey), expiry.UnixMilli()
@@ -65,4 +68,14 @@ func (f requestKeyFlag) submitOnce(s *session, prepareAction func() (identity.Pr
 		return fmt.Errorf("%w\nThe transaction may still be applied. To retry without paying twice, add --request-key %q %s", err, requestKey, deadline)
 	}
 	return err
+}
+
+// extendExpiry returns at least requestLifetime after the ledger's time. The ledger forgets a request by that time, so
+// a slow local clock would let a timely retry apply again.
+func (s *session) extendExpiry(signer identity.PrivateKey, expiry time.Time) (time.Time, error) {
+	if _, err := s.connectAs(signer); err != nil {
+		return expiry, err
+	}
+	network, err := s.getNetwork()
+	return time.UnixMilli(max(expiry.UnixMilli(), network.GetStatus().GetTimeMs()+requestLifetime.Milliseconds())), err
 }

@@ -1,0 +1,83 @@
+package cli_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/transport"
+)
+
+// fakeNode accepts any transaction, and records the last.
+type fakeNode struct {
+	apiv1connect.UnimplementedLedgerServiceHandler
+	// clockLead is how far the ledger's time is ahead of the client's clock.
+	clockLead time.Duration
+	// failoverTime is how long the node is unavailable to each new connection.
+	failoverTime time.Duration
+
+	member *apiv1.LedgerMember
+	body   atomic.Pointer[apiv1.TransactionBody]
+	// availableAtMs is the end of the last request's failoverTime.
+	availableAtMs atomic.Int64
+}
+
+func (n *fakeNode) GetNetwork(context.Context, *apiv1.GetNetworkRequest) (*apiv1.Network, error) {
+	status := &apiv1.NetworkStatus{RulesVersion: 3, TimeMs: time.Now().Add(n.clockLead).UnixMilli()}
+	return &apiv1.Network{Members: []*apiv1.LedgerMember{n.member}, Status: status}, nil
+}
+
+func (n *fakeNode) Submit(_ context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
+	checked, err := transaction.Decode(request.Transactions[0])
+	n.body.Store(checked.Body)
+	return &apiv1.SubmitResponse{Acknowledgements: []*apiv1.Acknowledgement{{Result: &apiv1.TransactionResult{}}}}, err
+}
+
+func (f *fixture) mustRunWithNode(node *fakeNode, arguments ...string) {
+	key := identity.GenerateKey()
+	certificate, err := transport.NewCertificate(key)
+	require.NoError(f.t, err)
+	_, handler := apiv1connect.NewLedgerServiceHandler(node)
+	var availableTimes sync.Map
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		availableAtMs, _ := availableTimes.LoadOrStore(request.RemoteAddr, time.Now().Add(node.failoverTime).UnixMilli())
+		if node.availableAtMs.Store(availableAtMs.(int64)); time.Now().UnixMilli() < availableAtMs.(int64) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	node.member = f.GetMember(1).CloneVT()
+	node.member.ApiAddress, node.member.NodeKey = server.Listener.Addr().String(), key.Public().Bytes()
+	server.EnableHTTP2, server.TLS = true, transport.NewServerConfig(certificate)
+	server.StartTLS()
+	defer server.Close()
+	f.mustRun(append(arguments, "--members", f.writeFile("member.json", protojson.Format(node.member)))...)
+}
+
+func TestSlowClientClockDoesNotShortenTheLifetimeOfARequestKey(t *testing.T) {
+	t.Parallel()
+	f, node := newFixture(t, ledgertest.Config{}), &fakeNode{clockLead: 30 * time.Minute}
+	minExpiry := time.Now().Add(node.clockLead + 50*time.Minute)
+	f.mustRunWithNode(node, "account", "transfer", "--amount", "5", "--from", f.getPath("sponsor.key"), "--to", f.AdminKey.Public().String(), "--request-key", "invoice-17")
+	require.GreaterOrEqual(t, node.body.Load().ExpiresAtMs, minExpiry.UnixMilli())
+}
+
+func TestDefaultLaunchTimeOutlastsAFailover(t *testing.T) {
+	t.Parallel()
+	f, node := newFixture(t, ledgertest.Config{}), &fakeNode{failoverTime: 6 * time.Second}
+	f.mustRunWithNode(node, "admin", "launch", "--admin-key", f.getPath("sponsor.key"))
+	require.Greater(t, node.body.Load().GetLaunchNetwork().LaunchTimeMs, node.availableAtMs.Load())
+}
