@@ -122,7 +122,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
-- [`stream import` funds a second stream when an existing name ends with a space](bugs/import-duplicates-padded-name.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
@@ -210,6 +209,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An epoch's end makes the rest of a late round unobserved](bugs/epoch-end-makes-late-round-unobserved.md)
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
 - [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
+- [`case explain` ignores a wrong checkpoint without `--export`](bugs/explain-ignores-checkpoint.md)
 - [A periodic `publish` command overstates its rate, and a dropper keeps all of its pay](bugs/extrapolated-rate-shields-dropper.md)
 - [A refusing relay keeps most of its pay if a few lookups of its name fail](bugs/failed-lookups-shield-dropper.md)
 - [A sponsor's false record takes half of the stake of a relay that delivers over 99%](bugs/false-record-slashes-allowed-loss.md)
@@ -241,6 +241,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays retain only 8 MiB of a stream, whatever `history_mib` is](bugs/history-capped-below-documented-size.md)
 - [A relay whose streams are all idle stays paid while it serves nobody](bugs/idle-relay-is-never-accused.md)
 - [A relay that leaves an idle stream just after a ledger outage loses the outage's last part](bugs/idle-stream-loses-outage-pay.md)
+- [`stream import` funds a second stream when an existing name ends with a space](bugs/import-duplicates-padded-name.md)
 - [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
 - [Under rules 1, a declared rate passes the dry run and stops the import part-way](bugs/import-misses-rules-1-column.md)
 - [An import with a bad row passes its dry run, spends money and exits with 3](bugs/import-partial-on-foreign-publisher.md)
@@ -272,6 +273,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A key change loses the batches in a slow reader's socket buffers](bugs/key-change-drops-batches-in-flight.md)
 - [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
 - [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
+- [`case show` gives an epoch's whole downtime deduction to its last case](bugs/last-case-bears-all-downtime.md)
 - [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
 - [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)
 - [A short ledger pause lets a dead relay be paid for most of two graces](bugs/late-round-pays-dead-relay.md)
@@ -335,6 +337,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
+- [Paused nodes of a minority make `export`, `ledger backup` and `admin launch` fail](bugs/paused-minority-fails-export-and-launch.md)
 - [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
@@ -428,6 +431,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
 - [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
 - [A node with a slow clock gives a statement of a past period that later changes](bugs/slow-clock-changes-past-statement.md)
+- [A slow client clock shortens the time for which a request key prevents a second payment](bugs/slow-clock-shortens-request-key.md)
 - [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
 - [A relay whose link to the ledger becomes slow loses all pay](bugs/slow-ledger-link-burns-pay.md)
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
