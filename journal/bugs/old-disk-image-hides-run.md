@@ -32,3 +32,7 @@ those 5 s fails. Each data directory leaves one symbolic link until the next boo
 meanwhile, and that has not rebooted, has those of a plain restart. Both count as relays that lie.
 
 **Test.** `TestRelayWithAnOutdatedRunFileIsNoWitness` in internal/relay, and internal/publishercore/forgotten_run_test.go.
+
+**Changed test.** The history checker's `gaps` permitted no gap within a run, so it reported this one on seed 626921849, where four relays returned on old disks
+together. Had they confirmed a standby's run just before their kill, every party would have the same inputs. It now permits an uncertain gap that spans such a return, if a majority of
+the route is down or returning then. `TestGapWithinARunNeedsAnOldDiskAndALostMajority` holds the limits.

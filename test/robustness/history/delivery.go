@@ -144,7 +144,7 @@ func checkGaps(h *History, report reportFunc) {
 			if next := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Sequence > gap.Through }); next >= 0 {
 				nextRun = subscription.Deliveries[next].Run
 			}
-			isPermitted, wasFlushed := false, true
+			isPermitted, wasFlushed := h.mayFollowForgottenTakeover(subscription, gap, previous), true
 			for _, run := range h.PublisherRuns {
 				if run.Stream != subscription.Stream {
 					continue
