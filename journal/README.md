@@ -132,11 +132,14 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
+- [One TCP reset costs a slow reader the backlog of a relay that has left](bugs/reset-drops-departed-backlog.md)
+- [A relay that has restarted no longer announces a second run](bugs/restart-hides-second-run.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
+- [A second run stays hidden after the partition if the one substituted relay has stopped](bugs/stopped-relay-hides-second-run.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 
