@@ -120,6 +120,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [While a stream's home issuer is down, the books count none of its subscribers or deliveries](bugs/dead-home-issuer-unconfirms-audience.md)
 - [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
+- [After a long time without their issuer, subscribers burn the pay of a relay that loses 0.5%](bugs/expired-leases-burn-allowed-loss.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -133,6 +134,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [A restart during a ledger outage costs a relay about two seconds more than its downtime](bugs/publisher-redial-is-unpaid.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [Removing an issuer erases its audience, and a relay that loses 0.5% then loses up to half of its pay](bugs/removed-issuer-burns-allowed-loss.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
