@@ -24,4 +24,8 @@ the signed sequence numbers. Refusals get no such time.
 **Cost.** A relay that shows an old head on a stream that runs at its declared rate is not accused of lateness, because it
 looks like one with a backlog. Streams that declare no rate are unaffected.
 
+**Later.** On a machine whose processes waited over 10 s for a CPU, one run of the reproduction deducted 3,212 of 60,000, and ejected nobody. Its log does not
+name the cause, and the relay itself may have been late. Two further runs opened no case and deducted nothing. One had every process on one core. The other paused the
+other relays, the sponsor daemon and the stream's clients at random, for up to 7 s each.
+
 **Test.** `TestLatenessAboveTheDeclaredRateIsNoFaultOfARelay` in internal/audit.

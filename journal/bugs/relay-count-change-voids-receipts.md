@@ -15,6 +15,7 @@ learns that only at its renewal, up to 2.25 epochs later. `checkReceiptLocked` (
 
 **Fix.** The issuer also accepts each primary that the lease's grants named in that epoch. It counts a billed subscription at its granted primary. Counted by slot, a relay would have
 more receipts than subscriptions, and an outage would cost more than its length. Loss reports are unchanged: an auditor knows only the ticket's slot, and they only direct its samples.
+A relay that began to drop 12% at such an update was ejected after 18 s with a sentinel, and after 16 s without one, in one run each.
 
 **Cost.** A search of the route for each billed lease at each tick.
 

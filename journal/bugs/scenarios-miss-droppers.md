@@ -35,6 +35,23 @@ honest relay. Of those, 34 are rows of droppers in the mixed experiments, withou
 [pay for confined loss](confined-loss-stays-paid.md). A relay with a poor link kept 98.9% in `no-sentinel-honest`, and 91% in
 `load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md). The full trials were not run.
 
+The changes for [seats with few samples](jury-cannot-afford-fast-stream.md) and [failed lookups](periodic-failed-lookups-shield-dropper.md) did not improve these
+results. The first rows are experiments of `trials --divisor 10 --runs 2 --complete-runs 2`. The others are scenarios, and count only droppers that lost 10% and
+reached their deadline. No run ejected an honest relay.
+
+| run | outcomes: before, after | audit messages: before, after |
+|---|---|---|
+| `headline`, `no-sentinel`, `cartel-abstains` | 36 of 36, 36 of 36 | 0.64%, 0.64% |
+| `mixed-60`, `no-sentinel-mixed`, `load-change-mixed` | 62 of 84, 59 of 84 | 0.72%, 0.74% |
+| `no-sentinel-300`, `tiny-bursts-300` | 106 of 120, 106 of 120 | 0.81%, 0.79% |
+| The seven `honest-*` experiments | | 0.78%, 0.82% |
+| `droppers` | 54 of 55, 50 of 51 | 0.62%, 0.65% |
+| `droppers-without-sentinel` | 121 of 146, 113 of 141 | 0.47%, 0.44% |
+| `small-network` | 74 of 109, 71 of 107 | 0.79%, 0.79% |
+| `unavailable-relays` | 17 of 67, 14 of 64 | 0.71%, 0.71% |
+| `silent-droppers` | 0 of 41, 0 of 37 | 0.83%, 0.83% |
+| `honest-outages` | | 0.73%, 0.71% |
+
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
 [confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried.
 
