@@ -8,7 +8,7 @@ Status: open
 
 **Symptom.** A subscriber is behind a burst of 60 MB, and its primary starts maintenance. That connection is reset once, 30 s later, and every relay stays reachable.
 The subscriber gets about 3,000 of 6,000 confirmed lines, and reports that no reachable relay retains the rest. Without the reset it gets all,
-and so it does if it cannot reach the issuer.
+and so it does if it cannot reach the issuer. The second release loses lines too.
 
 **Cause** (read, not traced). With the default ticket lifetime the subscriber has not heard of the move. The reset closes its only link, so `failLink` delays the
 redial by 50 to 100 ms, and `handleFaultLocked` (subscriber/link.go) asks the issuer for a new grant at once. That grant arrives first and lacks the relay. `departRelay`
