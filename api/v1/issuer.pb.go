@@ -1185,9 +1185,10 @@ type AccountClaim struct {
 	PayPerMs float64 `protobuf:"fixed64,7,opt,name=pay_per_ms,json=payPerMs,proto3" json:"pay_per_ms,omitempty"`
 	// The sampling variance of delivery_loss_ms, divided by its square. At most 1.
 	RelativeVariance float64 `protobuf:"fixed64,8,opt,name=relative_variance,json=relativeVariance,proto3" json:"relative_variance,omitempty"`
-	// The receipt's epoch, if the account's issuer did not take the claim in time. The claim then goes to the next issuer,
-	// with those of a later epoch.
+	// The receipt's epoch, if the account's issuer did not take the claim in time. The claim is then submitted with those
+	// of a later epoch: by that issuer if is_late, and otherwise by the next one.
 	OriginalEpoch uint64 `protobuf:"varint,9,opt,name=original_epoch,json=originalEpoch,proto3" json:"original_epoch,omitempty"`
+	IsLate        bool   `protobuf:"varint,20,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	// The relay's outage if all of its subscriptions had this receipt's. outage_ms raises no sum above it. 0 is no limit.
 	MaxRelayOutageMs float64 `protobuf:"fixed64,10,opt,name=max_relay_outage_ms,json=maxRelayOutageMs,proto3" json:"max_relay_outage_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1287,6 +1288,13 @@ func (x *AccountClaim) GetOriginalEpoch() uint64 {
 	return 0
 }
 
+func (x *AccountClaim) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
+}
+
 func (x *AccountClaim) GetMaxRelayOutageMs() float64 {
 	if x != nil {
 		return x.MaxRelayOutageMs
@@ -1381,7 +1389,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0epublisher_keys\x18\x02 \x03(\fR\rpublisherKeys\"<\n" +
 	"\x19GetPayloadSecretsResponse\x12\x1f\n" +
 	"\vshared_keys\x18\x01 \x03(\fR\n" +
-	"sharedKeys\"\xe9\x02\n" +
+	"sharedKeys\"\x82\x03\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1392,7 +1400,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
 	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance\x12%\n" +
-	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12-\n" +
+	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12\x17\n" +
+	"\ais_late\x18\x14 \x01(\bR\x06isLate\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
 	" \x01(\x01R\x10maxRelayOutageMs2\xba\x05\n" +
 	"\rIssuerService\x12T\n" +

@@ -497,6 +497,7 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.PayPerMs = m.PayPerMs
 	r.RelativeVariance = m.RelativeVariance
 	r.OriginalEpoch = m.OriginalEpoch
+	r.IsLate = m.IsLate
 	r.MaxRelayOutageMs = m.MaxRelayOutageMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1140,6 +1141,9 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 		return false
 	}
 	if this.MaxRelayOutageMs != that.MaxRelayOutageMs {
+		return false
+	}
+	if this.IsLate != that.IsLate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2226,6 +2230,18 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLate {
+		i--
+		if m.IsLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MaxRelayOutageMs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MaxRelayOutageMs))))
@@ -2728,6 +2744,9 @@ func (m *AccountClaim) SizeVT() (n int) {
 	}
 	if m.MaxRelayOutageMs != 0 {
 		n += 9
+	}
+	if m.IsLate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5301,6 +5320,26 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MaxRelayOutageMs = float64(math.Float64frombits(v))
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ type lease struct {
 	releasesAt protocol.Timestamp
 	// movedAt is when the holder last came from another issuer, or 0.
 	movedAt protocol.Timestamp
+	// isResumed is true if the lease has replaced an inherited subscriber.
+	isResumed bool
 	// primary is the primary relay of the latest grant, and of every grant from primarySince on. It is 0 if it is unknown.
 	primary      protocol.RelayID
 	primarySince protocol.Timestamp

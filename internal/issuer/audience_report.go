@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,26 +15,32 @@ import (
 // reportAudiences keeps the ledger's subscriber counts, from which it derives relay loads and audit weights, close
 // to this issuer's leases until ctx ends.
 func (i *Issuer) reportAudiences(ctx context.Context) {
-	// Leases are not stored. Until every subscriber has had time to renew, the ledger's counts stand in for them.
-	inheritUntil := time.Now().Add(getMaxLeaseDuration(i.epochLength))
 	if _, err := i.config.View.WaitUntil(ctx, hasSponsor); err != nil {
 		return
 	}
-	applied, confirmedTick := i.readTraffic(ctx, nil, inheritUntil), -traffic.ConfirmationTicks
+	reader := trafficReader{inheritUntil: time.Now().Add(getMaxLeaseDuration(i.epochLength))}
+	i.readTraffic(ctx, &reader)
+	confirmedTick := -traffic.ConfirmationTicks
 	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
-		applied = i.readTraffic(ctx, applied, inheritUntil)
-		if time.Now().After(inheritUntil) {
+		if i.readTraffic(ctx, &reader); time.Now().After(reader.inheritUntil) {
 			i.audiences.clearInherited()
 		}
 		isConfirmationDue := tick-confirmedTick >= traffic.ConfirmationTicks
-		if applied != nil && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
+		if reader.applied != nil && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
 			confirmedTick = tick
 		}
 	}
 }
 
-// readTraffic applies the ledger's figures if they are newer than applied, and returns the list that now applies.
-func (i *Issuer) readTraffic(ctx context.Context, applied *view.StreamList, inheritUntil time.Time) *view.StreamList {
+// trafficReader holds the ledger's figures that an issuer last applied.
+type trafficReader struct {
+	applied     *view.StreamList
+	issuerCount int
+	// Leases are not stored. Until every subscriber has had time to renew, the ledger's counts stand in for them.
+	inheritUntil time.Time
+}
+
+func (i *Issuer) readTraffic(ctx context.Context, reader *trafficReader) {
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
 	// A sentinel reads at least every ReadTicks+1 ticks.
@@ -41,20 +48,34 @@ func (i *Issuer) readTraffic(ctx context.Context, applied *view.StreamList, inhe
 	if err != nil {
 		i.config.Logger.Debug("cannot read the reported traffic; a later tick retries", "error", err)
 	}
-	if err != nil || list == applied {
-		return applied
+	reader.applyTraffic(cmp.Or(list, reader.applied), i.getRoutes(), i.audiences)
+}
+
+// applyTraffic lets table inherit its own reported subscribers at the first list. A new number of issuers gives streams
+// another home, which inherits all of their subscribers.
+func (r *trafficReader) applyTraffic(list *view.StreamList, routes *routeTable, table *audienceTable) {
+	issuerCount, isFirst := len(routes.getIssuerAddresses()), r.applied == nil
+	haveHomesChanged := !isFirst && issuerCount != r.issuerCount
+	if list == r.applied && !haveHomesChanged {
+		return
 	}
-	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
+	if haveHomesChanged {
+		r.inheritUntil = time.Now().Add(table.leaseDuration)
+	}
+	reported := map[protocol.StreamID]reportedTraffic{}
+	var inherited []inheritedAudience
 	for _, stream := range list.Streams {
-		reported[protocol.StreamID(stream.GetId())] = routes.getReportedTraffic(stream)
-	}
-	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
-		if routes.reportsAudience(stream) && time.Now().Before(inheritUntil) {
-			return routes.Routes[stream]
+		id := protocol.StreamID(stream.GetId())
+		reported[id] = routes.getReportedTraffic(stream)
+		switch {
+		case haveHomesChanged && routes.isHome(id):
+			inherited = append(inherited, inheritedAudience{routes.Routes[id], stream.GetSubscriberCounts()})
+		case isFirst && routes.reportsAudience(id) && time.Now().Before(r.inheritUntil):
+			inherited = append(inherited, inheritedAudience{routes.Routes[id], reported[id].subscriberCounts})
 		}
-		return nil
-	})
-	return list
+	}
+	table.setReported(reported, inherited)
+	r.applied, r.issuerCount = list, issuerCount
 }
 
 func (r *routeTable) getReportedTraffic(stream *apiv1.Stream) reportedTraffic {
@@ -107,9 +128,13 @@ func (i *Issuer) submitAudiences(ctx context.Context, tick int, isConfirmationDu
 	return true
 }
 
-// setReported replaces the ledger's figures. The first call makes each stream for which getInheritingRoute returns a
-// route inherit the subscribers that the ledger counts beyond its leases.
-func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraffic, getInheritingRoute func(protocol.StreamID) *apiv1.StreamRoute) {
+type inheritedAudience struct {
+	route            *apiv1.StreamRoute
+	subscriberCounts []uint32
+}
+
+// setReported replaces the ledger's figures. Each stream of inherited also counts the subscribers beyond its leases.
+func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraffic, inherited []inheritedAudience) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for stream, figures := range reported {
@@ -118,17 +143,12 @@ func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraff
 			reported[stream] = figures
 		}
 	}
-	isFirst := t.reported == nil
-	if t.reported = reported; !isFirst {
-		return
-	}
-	for stream, figures := range reported {
-		if route := getInheritingRoute(stream); route != nil {
-			a := t.openAudienceLocked(route)
-			for index := range a.Positions {
-				position, count := &a.Positions[index], int(getCount(figures.subscriberCounts, index))
-				position.InheritedCount = count - min(count, position.BilledCount+position.FreeCount)
-			}
+	t.reported = reported
+	for _, stream := range inherited {
+		a := t.openAudienceLocked(stream.route)
+		for index := range a.Positions {
+			position, count := &a.Positions[index], int(getCount(stream.subscriberCounts, index))
+			position.InheritedCount = count - min(count, position.BilledCount+position.FreeCount)
 		}
 	}
 }
@@ -136,6 +156,7 @@ func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraff
 func (t *audienceTable) clearInherited() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.previousMixes = nil
 	for _, a := range t.audiences {
 		for index := range a.Positions {
 			a.Positions[index].InheritedCount = 0

@@ -53,6 +53,8 @@ type audienceTable struct {
 	meanRelayDeliveries float64
 	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
 	reported map[protocol.StreamID]reportedTraffic
+	// previousMixes describes the inherited subscribers, as far as the receipt log does.
+	previousMixes map[streamRelay]accountMix
 }
 
 // leaseRequest asks for a new lease, or renews one.
@@ -128,6 +130,7 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	} else if request.previous != nil && t.reported != nil && a.getPosition(protocol.Slot(request.previous.GetSlot())).InheritedCount == 0 {
 		renewed.movedAt = request.now
 	}
+	renewed.isResumed = held != nil && held.isResumed || held == nil && request.previous != nil && renewed.movedAt == 0
 	t.isBilling = t.isBilling || renewed.isBilled()
 	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.Positions))) {
 		// The earlier ticket stays valid when a shorter token renews it.

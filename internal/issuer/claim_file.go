@@ -113,10 +113,25 @@ func (s *receiptState) replayEntry(epoch protocol.Epoch, entry logEntry) {
 		}
 		tick, loads := entry.Tick.decode()
 		s.receipts.RecordTick(tick, slices.Values(loads))
+		s.lastLoggedTick = entry.Tick
 	case entry.Receipt != nil && entry.Sender != nil && epoch > s.weighedEpoch:
 		s.receipts.AddReceipt(withholding.Subscription(*entry.Sender), entry.Receipt)
 		s.loadedReceipts[getReceiptID(entry.Receipt)] = true
-	case len(entry.Claims) > 0 && epoch > s.limitedEpoch:
-		s.acceptClaims(epoch, entry.BatchID, slices.DeleteFunc(entry.Claims, func(claim *apiv1.AccountClaim) bool { return claim == nil }))
+	case len(entry.Claims) > 0 && epoch >= s.limitedEpoch:
+		claims := slices.DeleteFunc(entry.Claims, func(claim *apiv1.AccountClaim) bool { return claim == nil })
+		if epoch > s.limitedEpoch {
+			s.acceptClaims(epoch, entry.BatchID, claims)
+		} else {
+			s.acceptedBatches[forwardedBatch{epoch, entry.BatchID}] = true
+			s.recordUsedLimits(claims)
+		}
 	}
+}
+
+// takeLastLoggedTick returns nil after its first call, and if loadClaims has read no tick.
+func (t *receiptTable) takeLastLoggedTick() (tick *loggedTick) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tick, t.lastLoggedTick = t.lastLoggedTick, nil
+	return tick
 }

@@ -88,3 +88,67 @@ func TestIssuerSeparatesItsReportFromTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestNewHomeIssuerInheritsTheAudience(t *testing.T) {
+	table, reader := newTestAudiences(t, 1, 0), new(trafficReader)
+	list := &view.StreamList{Streams: []*apiv1.Stream{{Id: 1, SubscriberCounts: []uint32{20, 20, 20, 20, 20}}}}
+	for _, c := range []struct {
+		addresses     []string
+		expectedCount uint32
+	}{{[]string{"a:1", "b:1"}, 0}, {[]string{"a:1"}, 100}} {
+		reader.applyTraffic(list, &routeTable{Snapshot: &view.Snapshot{
+			Routes: table.routes, Sponsors: map[protocol.SponsorID]*apiv1.Sponsor{1: {Services: &apiv1.SponsorServices{IssuerAddresses: c.addresses}}},
+		}}, table.audienceTable)
+		require.Equal(t, c.expectedCount, table.countSubscribers(1, 0))
+	}
+}
+
+func TestLateClaimsGetTheRestOfTheirAccountsLimit(t *testing.T) {
+	for crashTick := range traffic.TicksPerEpoch {
+		f := newClaimFixture(t)
+		addBatch := func(id uint64) {
+			require.NoError(t, f.issuer.receipts.addClaims(2, id, []*apiv1.AccountClaim{{AccountLimit: 150, RelayId: 1, OutageMs: 100, PayPerMs: 1}}))
+		}
+		addBatch(1 << 32)
+		for f.issuer.receipts.limitedEpoch < 2 {
+			f.runTicks(1)
+		}
+		for tick := range 2 * traffic.TicksPerEpoch {
+			if tick == crashTick {
+				f.crashIssuer()
+			}
+			if tick == 5 || tick == 10 {
+				require.ErrorContains(t, f.issuer.receipts.addClaims(2, 1<<32, nil), "already submitted")
+				addBatch(2 << 32)
+			}
+			f.runTicks(1)
+		}
+		batches := f.issuer.receipts.listBatches()
+		require.EqualValues(t, 150, f.sumOutageMs(), "crash at tick %d", crashTick)
+		require.EqualValues(t, 2, batches[1].Epoch)
+		require.NotEqual(t, batches[0].BatchId, batches[1].BatchId)
+	}
+}
+
+func TestRestartKeepsTheBilledCountOfInheritedSubscribers(t *testing.T) {
+	f := newClaimFixture(t)
+	reported := map[protocol.StreamID]reportedTraffic{1: {subscriberCounts: []uint32{8}}} // Seven of them are free.
+	f.audiences.setReported(reported, nil)
+	f.runTicks(2)
+	f.crashIssuer()
+	restarted := newTestAudiences(t, 1, 0)
+	restarted.setReported(reported, []inheritedAudience{{restarted.routes[1], []uint32{8}}})
+	countBilled := func() float64 {
+		restarted.countSubscribers(1, f.now)
+		load, _ := restarted.measureStreamLoad(restarted.routes[1], true)
+		return load.Positions[0].BilledCount
+	}
+	require.InDelta(t, 8, countBilled(), 0, "without the log any of them may be billed")
+	restarted.setPreviousLoads(f.issuer.receipts.takeLastLoggedTick(), f.now)
+	for _, withholdingLimit := range []float64{0, 10, 0} {
+		request := restarted.newRequest(1, withholdingLimit)
+		request.previous, request.expiresAt = &apiv1.Ticket{}, 1<<50
+		restarted.requireLease(request)
+		require.InDelta(t, 1, countBilled(), 0)
+	}
+}

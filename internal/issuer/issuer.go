@@ -147,6 +147,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	if err := i.receipts.loadClaims(); err != nil {
 		i.config.Logger.Warn("some receipts from before the restart withhold no pay", "error", err)
 	}
+	i.audiences.setPreviousLoads(i.receipts.takeLastLoggedTick(), i.getTime())
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
 		i.audiences.refreshLoads(routes.Routes, routes.reportsAudience, now)

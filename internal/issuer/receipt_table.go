@@ -49,6 +49,10 @@ type receiptState struct {
 	// weighedClaims are due to their accounts' issuers once their epoch is weighed, and claims wait for their accounts' limits.
 	weighedClaims, claims map[protocol.Epoch][]*apiv1.AccountClaim
 	acceptedBatches       map[forwardedBatch]bool
+	// usedLimits holds what each account has claimed in limitedEpoch.
+	usedLimits map[uint64]float64
+	// lastLoggedTick is from before the issuer's start, or nil.
+	lastLoggedTick *loggedTick
 	// batches wait for the ledger, oldest first.
 	batches []*apiv1.WithholdPay
 	// issuerCount is 0 unless the rules let the next issuer submit the claims of one that is down.
@@ -88,6 +92,7 @@ func newReceiptState(parameters *apiv1.Parameters) receiptState {
 	return receiptState{
 		receipts: withholding.NewTable(parameters), routes: map[streamEpoch][]*apiv1.StreamRoute{}, loadedReceipts: map[receiptID]bool{},
 		weighedClaims: map[protocol.Epoch][]*apiv1.AccountClaim{}, claims: map[protocol.Epoch][]*apiv1.AccountClaim{}, acceptedBatches: map[forwardedBatch]bool{},
+		usedLimits: map[uint64]float64{},
 	}
 }
 
@@ -285,6 +290,9 @@ func (t *receiptTable) removeDelivery(removed claimDelivery) {
 func (t *receiptTable) addClaims(epoch protocol.Epoch, batchID uint64, claims []*apiv1.AccountClaim) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if epoch == t.limitedEpoch && epoch > 0 && batchID != 0 && !t.acceptedBatches[forwardedBatch{epoch, batchID}] {
+		epoch, batchID, claims = t.deferClaims(batchID, claims)
+	}
 	switch {
 	case t.isLoading:
 		return errLoading
@@ -312,30 +320,39 @@ func (t *receiptTable) limitClaimsLocked(last protocol.Epoch, issuerIndex int) {
 		return
 	}
 	t.limitedEpoch, t.isUnsaved = last, true
-	maps.DeleteFunc(t.acceptedBatches, func(batch forwardedBatch, _ bool) bool { return batch.epoch <= last })
+	maps.DeleteFunc(t.acceptedBatches, func(batch forwardedBatch, _ bool) bool { return batch.epoch < last })
+	clear(t.usedLimits)
+	t.recordUsedLimits(t.claims[last])
 	for _, epoch := range slices.Sorted(maps.Keys(t.claims)) {
 		if epoch > last {
 			break
 		}
-		byOriginalEpoch := map[uint64][]*apiv1.AccountClaim{}
+		byBatchID := map[uint64][]*apiv1.AccountClaim{}
 		for _, claim := range t.claims[epoch] {
-			byOriginalEpoch[claim.GetOriginalEpoch()] = append(byOriginalEpoch[claim.GetOriginalEpoch()], claim)
+			id := t.getBaseBatchID(epoch, issuerIndex, claim)
+			byBatchID[id] = append(byBatchID[id], claim)
 		}
-		for _, originalEpoch := range slices.Sorted(maps.Keys(byOriginalEpoch)) {
-			if originalEpoch == 0 {
-				t.queueBatchesLocked(epoch, issuerIndex, byOriginalEpoch[0])
-			} else if t.issuerCount > 0 {
-				// With the previous issuer's IDs an account's limit applies once, even if that issuer submits its batches too.
-				t.queueBatchesLocked(protocol.Epoch(originalEpoch), (issuerIndex+t.issuerCount-1)%t.issuerCount, byOriginalEpoch[originalEpoch])
-			}
+		for _, id := range slices.Sorted(maps.Keys(byBatchID)) {
+			t.queueBatchesLocked(cmp.Or(protocol.Epoch(byBatchID[id][0].GetOriginalEpoch()), epoch), id, byBatchID[id])
 		}
 		delete(t.claims, epoch)
 	}
 	t.batches = slices.DeleteFunc(t.batches, func(batch *apiv1.WithholdPay) bool { return batch.GetEpoch()+maxClaimEpochs <= uint64(last) })
 }
 
-func (t *receiptTable) queueBatchesLocked(epoch protocol.Epoch, issuerIndex int, claims []*apiv1.AccountClaim) {
-	batchID := uint64(epoch)<<32 | uint64(issuerIndex)<<16
+// getBaseBatchID returns the ID after which the batches of claim are numbered. The issuer limits claim with epoch.
+func (s *receiptState) getBaseBatchID(epoch protocol.Epoch, issuerIndex int, claim *apiv1.AccountClaim) uint64 {
+	id := cmp.Or(claim.GetOriginalEpoch(), uint64(epoch)) << 32
+	if claim.GetIsLate() {
+		id |= lateBatchFlag
+	} else if claim.GetOriginalEpoch() != 0 && s.issuerCount > 0 {
+		// With the previous issuer's IDs an account's limit applies once, even if that issuer submits its batches too.
+		issuerIndex = (issuerIndex + s.issuerCount - 1) % s.issuerCount
+	}
+	return id | uint64(issuerIndex)<<16
+}
+
+func (t *receiptTable) queueBatchesLocked(epoch protocol.Epoch, batchID uint64, claims []*apiv1.AccountClaim) {
 	for sums := range slices.Chunk(withholding.SumClaims(claims), rules.MaxReportedRelays) {
 		batchID++
 		t.batches = append(t.batches, &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: batchID, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: sums})

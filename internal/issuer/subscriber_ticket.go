@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
@@ -30,7 +31,7 @@ const (
 
 // getMaxLeaseDuration returns the longest lifetime of a grant's first ticket. Subscribers renew after about two epochs.
 func getMaxLeaseDuration(epochLength time.Duration) time.Duration {
-	return max(3*epochLength, 90*time.Second)
+	return genesis.GetMaxLeaseDuration(epochLength)
 }
 
 // drawLeaseDuration draws from the top third of its range, which spreads renewals, and keeps a relay from telling by the

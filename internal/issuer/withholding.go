@@ -104,7 +104,7 @@ func (t *audienceTable) getMinReceiptMillionths(stream protocol.StreamID, subscr
 }
 
 // measureStreamLoad returns false until the ledger's figures are read. Before that the rates are unknown, and so are
-// the subscribers from before the issuer's start, who count as billed so that a restart enlarges nobody's weight.
+// the subscribers from before the issuer's start.
 func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool) (load withholding.StreamLoad, isKnown bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -121,13 +121,21 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	}
 	if isHome {
 		a := t.openAudienceLocked(route)
-		for index, position := range a.Positions {
-			load.Positions[index].BilledCount = float64(position.InheritedCount)
-		}
+		resumed := make([]accountMix, len(relays))
 		for _, held := range a.leases {
-			if held.isBilled() && !held.isReleased {
-				load.Positions[findGrantedPosition(route, held)].BilledCount += held.billedWeight
+			if held.isReleased || !held.isBilled() && !held.isResumed {
+				continue
 			}
+			index := findGrantedPosition(route, held)
+			if !held.isBilled() {
+				resumed[index].freeCount += a.getWeight(held)
+			} else if load.Positions[index].BilledCount += held.billedWeight; held.isResumed {
+				resumed[index].billedCount += held.billedWeight
+			}
+		}
+		for index, position := range a.Positions {
+			previous := t.previousMixes[streamRelay{stream, load.Positions[index].Relay}]
+			load.Positions[index].BilledCount += countBilledInherited(float64(position.InheritedCount), previous, resumed[index])
 		}
 	}
 	return load, t.reported != nil

@@ -15,6 +15,12 @@ func getAmounts(claim *apiv1.AccountClaim) (withheld, bound float64) {
 	return claim.PayPerMs * (claim.LossMs + claim.OutageMs), claim.PayPerMs * claim.DeliveryLossMs * 100 / rules.WithholdingRangePercent
 }
 
+// GetUsedLimit returns the part of its account's limit that claim takes.
+func GetUsedLimit(claim *apiv1.AccountClaim) float64 {
+	withheld, bound := getAmounts(claim)
+	return min(claim.AccountLimit, max(withheld, bound))
+}
+
 // getScale returns the factor that reduces amount to at most limit.
 func getScale(amount, limit float64) float64 {
 	if amount <= limit {
@@ -36,8 +42,7 @@ func getOutageLimitMs(claim *apiv1.AccountClaim) float64 {
 func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 	accountTotals := map[uint64]float64{}
 	for _, claim := range claims {
-		withheld, bound := getAmounts(claim)
-		accountTotals[claim.Account] += min(claim.AccountLimit, max(withheld, bound))
+		accountTotals[claim.Account] += GetUsedLimit(claim)
 	}
 	type relayTotal struct {
 		lossMs, outageMs float64
@@ -50,7 +55,7 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 	}
 	for _, claim := range slices.SortedStableFunc(slices.Values(claims), compareOutageLimits) {
 		withheld, bound := getAmounts(claim)
-		limit := min(claim.AccountLimit, max(withheld, bound)) * getScale(accountTotals[claim.Account], claim.AccountLimit)
+		limit := GetUsedLimit(claim) * getScale(accountTotals[claim.Account], claim.AccountLimit)
 		total := relayTotals[claim.RelayId]
 		total.lossMs += claim.LossMs * getScale(withheld, limit)
 		total.outageMs = min(total.outageMs+claim.OutageMs*getScale(withheld, limit), getOutageLimitMs(claim))

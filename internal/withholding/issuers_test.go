@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // newSharedLoad has ownCount billed subscriptions at this issuer, and otherCount at others.
@@ -38,4 +40,13 @@ func TestIssuersOfOneStreamClaimAnOutageOnce(t *testing.T) {
 		require.InDelta(t, 0.6*float64(outageLength.Milliseconds()), first.closeEpoch().OutageMs, 2, "move after %s", moveTime)
 		require.InDelta(t, 0.4*float64(outageLength.Milliseconds()), second.closeEpoch().OutageMs, 2, "move after %s", moveTime)
 	}
+}
+
+func TestUncountedSubscriptionsClaimTheirMeanLoss(t *testing.T) {
+	issuer := newTestIssuer().runSteadyTicks(newSharedLoad(0, 0)...)
+	issuer.addReceipts(20, 1, epochLength, newSkips(3, 600))
+	for index := range issuer.epochs[2].receipts {
+		issuer.epochs[2].receipts[index].MovedAt = launchTime.Add(epochStart + epochLength)
+	}
+	require.InDelta(t, rules.WithholdingMultiplier*epochMs/200, issuer.closeEpoch().LossMs, 2)
 }

@@ -69,7 +69,7 @@ func (t *Table) SealEpochs(last protocol.Epoch) {
 				streams[receipt.Stream] = stream
 			}
 		}
-		record.peaks = record.measurePeaks()
+		record.peaks = record.measurePeaks(float64(t.epochLength.Milliseconds()))
 		record.streams = streams
 	}
 }

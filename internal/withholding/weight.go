@@ -63,7 +63,7 @@ type peakLoad struct {
 // measurePeaks returns each relay's greatest load in the epoch. The shares of the subscriptions that existed at any one
 // time then add up to at most 1, so their claims for an outage add up to at most its length (P8). Each issuer claims
 // its subscribers' part of that.
-func (e *epochRecord) measurePeaks() map[protocol.RelayID]*peakLoad {
+func (e *epochRecord) measurePeaks(epochMs float64) map[protocol.RelayID]*peakLoad {
 	loads := map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad{}
 	for _, receipt := range e.receipts {
 		if loads[receipt.relay] == nil {
@@ -86,9 +86,17 @@ func (e *epochRecord) measurePeaks() map[protocol.RelayID]*peakLoad {
 			}
 		}
 	}
+	// The ticks may have missed the subscriptions that came from an issuer which no longer reports.
+	movedLoads := map[protocol.RelayID]Load{}
+	for _, receipt := range e.receipts {
+		if load, stream := movedLoads[receipt.relay], e.streams[receipt.Stream]; receipt.MovedAt != 0 && stream != nil {
+			load.AddSubscriptions(receipt.BilledCount/receipt.probability*receipt.loss.durationMs/epochMs, stream.messagesPerEpoch)
+			movedLoads[receipt.relay] = load
+		}
+	}
 	peaks := make(map[protocol.RelayID]*peakLoad, len(loads))
 	for relay, ticks := range loads {
-		peak := new(peakLoad)
+		peak := &peakLoad{total: movedLoads[relay]}
 		for _, tick := range ticks {
 			peak.total = Load{max(peak.total.sampleWeight, tick.total.sampleWeight), max(peak.total.deliveriesPerEpoch, tick.total.deliveriesPerEpoch)}
 			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))

@@ -10,3 +10,8 @@ const ConfirmationsPerEpoch = 4
 func GetReportLifetime(epochLength time.Duration) time.Duration {
 	return epochLength/ConfirmationsPerEpoch*3/2 + 5*time.Second
 }
+
+// GetMaxLeaseDuration returns the longest time for which an issuer counts a subscriber that does not renew its ticket.
+func GetMaxLeaseDuration(epochLength time.Duration) time.Duration {
+	return max(3*epochLength, 90*time.Second)
+}

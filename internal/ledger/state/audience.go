@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -36,26 +37,31 @@ func (s *State) splitAudience(record *apiv1.Stream) (home *apiv1.IssuerAudience,
 	return protocol.SplitAudience(record, record.Id%uint32(max(1, issuerCount)))
 }
 
+// getAudienceTimeMs returns when the issuer of report last sent or confirmed it.
+func (s *State) getAudienceTimeMs(record *apiv1.Stream, report *apiv1.IssuerAudience) int64 {
+	if heartbeatsMs := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; report.IssuerIndex < uint32(len(heartbeatsMs)) {
+		return max(report.ReportedAtMs, heartbeatsMs[report.IssuerIndex])
+	}
+	return report.ReportedAtMs
+}
+
 // setAudience sums the current reports. The subscribers of an issuer that has stopped move to the others, so an expired
-// report of the home issuer is only a lower bound, and any other is deleted.
+// report of the home issuer is only a lower bound until its leases have ended, and any other is deleted.
 func (s *State) setAudience(reported *stream, home *apiv1.IssuerAudience, others []*apiv1.IssuerAudience) {
 	record := reported.Record
-	heartbeatsMs := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs
-	isCurrent := func(report *apiv1.IssuerAudience) bool {
-		return s.isReportCurrent(report.ReportedAtMs) || report.IssuerIndex < uint32(len(heartbeatsMs)) && s.isReportCurrent(heartbeatsMs[report.IssuerIndex])
-	}
+	isCurrent := func(report *apiv1.IssuerAudience) bool { return s.isReportCurrent(s.getAudienceTimeMs(record, report)) }
 	others = slices.DeleteFunc(others, func(other *apiv1.IssuerAudience) bool {
 		return !isCurrent(other) || sumCounts(other.SubscriberCounts) == 0 && other.UnweightedCount == 0
 	})
 	total := home
 	if record.IssuerAudiences = nil; len(others) > 0 {
-		record.IssuerAudiences, total = append(others, home), others[0]
+		record.IssuerAudiences, total = append(others, home), others[0].CloneVT()
 		for _, other := range others[1:] {
 			total = mergeAudiences(total, other, addCounts)
 		}
 		if isCurrent(home) {
 			total = mergeAudiences(total, home, addCounts)
-		} else {
+		} else if s.header.TimeMs-s.getAudienceTimeMs(record, home) <= genesis.GetMaxLeaseDuration(protocol.GetEpochLength(s.parameters)).Milliseconds() {
 			total = mergeAudiences(total, home, func(left, right uint32) uint32 { return max(left, right) })
 		}
 		total.WebsocketPercent = averageWebSocketPercent(record.IssuerAudiences)

@@ -72,6 +72,17 @@ func TestAudienceIsTheSumOfTheRunningIssuers(t *testing.T) {
 	require.Empty(t, network.GetStream(1).SubscriberCounts)
 }
 
+func TestAnotherIssuerConfirmsTheAudienceOfAStoppedHomeIssuer(t *testing.T) {
+	network := launchWithThreeIssuers(statetest.NewNetworkWithRules(t, epochLength, 3))
+	reportIssuerAudience(network, 1, 25, 0)
+	reportIssuerAudience(network, 0, 10, 0)
+	for range 4 {
+		advanceWithHeartbeats(network, 0)
+		require.True(t, network.ObserveStream(1).IsAudienceCurrent)
+	}
+	require.Equal(t, []uint32{10, 10}, network.GetStream(1).SubscriberCounts, "the home issuer's leases have ended")
+}
+
 func TestRules2KeepOnlyTheLastAudienceReport(t *testing.T) {
 	network := launchWithThreeIssuers(statetest.NewNetworkWithRules(t, epochLength, 2))
 	reportIssuerAudience(network, 1, 25, 0)

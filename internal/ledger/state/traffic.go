@@ -114,6 +114,9 @@ func (s *State) getConfirmationTimesMs(record *apiv1.Stream) (rateMs, audienceMs
 	if heartbeats := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; len(heartbeats) > 0 {
 		audienceMs = heartbeats[int(record.Id)%len(heartbeats)]
 	}
+	for _, report := range record.IssuerAudiences {
+		audienceMs = max(audienceMs, s.getAudienceTimeMs(record, report))
+	}
 	rateMs = s.publishers[identity.PublicKey(record.Settings.PublisherKey)].GetHeartbeatMs()
 	return max(rateMs, record.RateReportedAtMs), max(audienceMs, record.AudienceReportedAtMs)
 }
