@@ -118,17 +118,13 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [While a stream's home issuer is down, the books count none of its subscribers or deliveries](bugs/dead-home-issuer-unconfirms-audience.md)
 - [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
-- [After a long time without their issuer, subscribers burn the pay of a relay that loses 0.5%](bugs/expired-leases-burn-allowed-loss.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
-- [After an issuer's restart a dropper keeps most of its pay for two epochs, if most accounts are free](bugs/issuer-restart-dilutes-receipts.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
-- [An issuer that is down for half an epoch loses the receipts of the other issuers' accounts](bugs/late-issuer-loses-claims.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
@@ -136,7 +132,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A restart during a ledger outage costs a relay about two seconds more than its downtime](bugs/publisher-redial-is-unpaid.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
-- [Removing an issuer erases its audience, and a relay that loses 0.5% then loses up to half of its pay](bugs/removed-issuer-burns-allowed-loss.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [One TCP reset costs a slow reader the backlog of a relay that has left](bugs/reset-drops-departed-backlog.md)
 - [A relay that has restarted no longer announces a second run](bugs/restart-hides-second-run.md)
@@ -196,6 +191,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
 - [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
 - [An unvisited dashboard never learns a change of members](bugs/dashboard-misses-members.md)
+- [While a stream's home issuer is down, the books count none of its subscribers or deliveries](bugs/dead-home-issuer-unconfirms-audience.md)
 - [A relay that died in maintenance could not leave, and maintenance held pay without limit](bugs/dead-relay-cannot-leave.md)
 - [A dead relay was paid in full while the ledger elected leaders](bugs/dead-relay-paid-during-elections.md)
 - [Long-dead relays blocked every ejection for downtime](bugs/dead-relays-excuse-for-ever.md)
@@ -218,6 +214,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An epoch's end makes the rest of a late round unobserved](bugs/epoch-end-makes-late-round-unobserved.md)
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
 - [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
+- [After a long time without their issuer, subscribers burn the pay of a relay that loses 0.5%](bugs/expired-leases-burn-allowed-loss.md)
 - [`case explain` ignores a wrong checkpoint without `--export`](bugs/explain-ignores-checkpoint.md)
 - [A periodic `publish` command overstates its rate, and a dropper keeps all of its pay](bugs/extrapolated-rate-shields-dropper.md)
 - [A refusing relay keeps most of its pay if a few lookups of its name fail](bugs/failed-lookups-shield-dropper.md)
@@ -264,6 +261,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An issuer's crash loses its receipts, so a dropper is paid](bugs/issuer-crash-pays-dropper.md)
 - [`subscribe NAME` cannot start while one of two issuers is down](bugs/issuer-failover-at-start.md)
 - [One sponsor's legal issuer list cuts its relays off from every ledger update](bugs/issuer-list-blinds-relays.md)
+- [After an issuer's restart a dropper keeps most of its pay for two epochs, if most accounts are free](bugs/issuer-restart-dilutes-receipts.md)
 - [One issuer that is cut off from the ledger makes its share of the jurors abstain, so cases expire](bugs/issuer-without-ledger-blocks-jurors.md)
 - [A repeated `relay join` bonded a second stake to a replaced key](bugs/join-repeat-bonds-twice.md)
 - [Jurors vote on a sponsor's record without sampling the accused](bugs/juror-votes-without-sample.md)
@@ -284,6 +282,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
 - [`case show` gives an epoch's whole downtime deduction to its last case](bugs/last-case-bears-all-downtime.md)
 - [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
+- [An issuer that is down for half an epoch loses the receipts of the other issuers' accounts](bugs/late-issuer-loses-claims.md)
 - [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)
 - [A short ledger pause lets a dead relay be paid for most of two graces](bugs/late-round-pays-dead-relay.md)
 - [A publisher above its declared rate gets a relay ejected for lateness](bugs/lateness-above-declared-rate-ejects.md)
@@ -372,6 +371,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
 - [Three tests of the relay time out on a machine that is short of CPU](bugs/relay-tests-require-throughput.md)
 - [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
+- [Removing an issuer erases its audience, and a relay that loses 0.5% then loses up to half of its pay](bugs/removed-issuer-burns-allowed-loss.md)
 - [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
 - [A sentinel burns an honest relay's pay if its proxy takes 2 s to report a missing route](bugs/repeated-dial-hides-missing-route.md)
 - [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)

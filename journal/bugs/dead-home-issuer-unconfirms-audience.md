@@ -1,6 +1,6 @@
 # While a stream's home issuer is down, the books count none of its subscribers or deliveries
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the issuers and pay.
 
@@ -12,4 +12,9 @@ Status: open
 **Cause** (read). `getConfirmationTimesMs` (internal/ledger/state/traffic.go) reads only the home issuer's heartbeat, not those of `issuer_audiences`. `collectDemands` uses it too, so
 such an audience excuses no overload of a relay.
 
-**Test.** test/reproductions/core/dead-home-issuer-unconfirms-audience.sh.
+**Fix.** Any issuer with a report confirms the audience. A stopped home issuer's count is a lower bound only until its leases have ended, since it would
+otherwise stay confirmed for good. On real processes `status` then counted all 100.
+
+**Cost.** Subscribers that leave meanwhile count until then, as killed ones do. A stream that another issuer serves is not reported as `no_issuer`.
+
+**Test.** `TestAnotherIssuerConfirmsTheAudienceOfAStoppedHomeIssuer` in internal/ledger/state.

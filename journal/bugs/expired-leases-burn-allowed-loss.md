@@ -1,6 +1,6 @@
 # After a long time without their issuer, subscribers burn the pay of a relay that loses 0.5%
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the issuers and pay.
 
@@ -12,4 +12,9 @@ batches. The port reopens at an epoch's end. Receipts withhold 3,755 and 7,677 o
 **Cause** (read). The leases have expired, so every tick of the epoch shows no subscription. Each receipt then weighs as the whole relay, as
 [after an issuer's removal](removed-issuer-burns-allowed-loss.md). Before commit 7aecb3b, a restart of 7 s in that epoch cost all of its pay too.
 
-**Test.** test/reproductions/core/expired-leases-burn-allowed-loss.sh.
+**Fix.** A relay's load is at least that of the senders which came without a lease, so their claim is at most their mean loss. On real processes nothing was withheld.
+
+**Cost.** None. The issuer still does not know the uncounted subscribers that lost nothing. A loss that is confined to the others then weighs as it does
+[where few accounts are billed](allowed-loss-costs-pay.md).
+
+**Test.** `TestUncountedSubscriptionsClaimTheirMeanLoss` in internal/withholding.

@@ -1,6 +1,6 @@
 # After an issuer's restart a dropper keeps most of its pay for two epochs, if most accounts are free
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the issuers and pay.
 
@@ -12,4 +12,10 @@ Status: open
 **Cause** (read). `measureStreamLoad` (internal/issuer/withholding.go) counts every inherited subscriber as billed, so a free one counts as a billed one without loss until it renews, up to
 2.25 epochs later. A killed one counts for three. The weights are shares of the epoch's peak, so each epoch with such a tick is diluted. The receipt log has the earlier billed counts.
 
-**Test.** test/reproductions/core/issuer-restart-dilutes-receipts.sh.
+**Fix.** The issuer reads each position's billed and free counts from the last tick in its receipt log, and subtracts the subscribers that have renewed since.
+On real processes receipts then withheld 28,419 and 28,491. Keeping only the billed share was rejected on paper: a receipt makes a billed subscriber renew
+first, so it would count nearly twice.
+
+**Cost.** A start without that log, or over three epochs after its last tick, still counts every inherited subscriber as billed, which favors the relay.
+
+**Test.** `TestRestartKeepsTheBilledCountOfInheritedSubscribers` in internal/issuer.
