@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -148,6 +149,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 		if next.GetKeepsPreviousTickets() {
 			next.keepLastTicket(previous)
 		}
+		s.updateLastTicketsLocked(previous, next)
 	}
 	if !renewal.isRefreshDue || next.GetRoute().GetRouteVersion() != previous.GetRoute().GetRouteVersion() {
 		renewal.attemptCount = 0
@@ -198,11 +200,30 @@ func (s *Subscription) showTicketLocked(shown *apiv1.Ticket) {
 	}
 	s.ticket, s.series.Tickets = shown, nil
 	for _, link := range s.links {
-		link.RenewTicket(shown)
+		if link.lastTicket == nil {
+			link.RenewTicket(shown)
+		}
+	}
+}
+
+func (s *Subscription) updateLastTicketsLocked(previous, next *grant) {
+	hasNewServiceKey := !slices.Equal(previous.stream.ServiceKeys, next.stream.ServiceKeys)
+	for relay, link := range s.links {
+		switch {
+		case link.lastTicket != nil && next.findRelay(relay) != nil:
+			link.lastTicket = nil
+			link.RenewTicket(next.GetTicket())
+		case link.lastTicket == nil && hasNewServiceKey && previous.findRelay(relay) == nil && next.findRelay(relay) == nil:
+			link.lastTicket = cmp.Or(previous.GetReserveTicket(), previous.GetTicket())
+			link.RenewTicket(link.lastTicket)
+		}
 	}
 }
 
 func (s *Subscription) getTicketLocked(relay RelayID) *apiv1.Ticket {
+	if link := s.links[relay]; link != nil && link.lastTicket != nil {
+		return link.lastTicket
+	}
 	if s.ticket.GetBatchLimit() > 0 && RelayID(s.ticket.GetRelayId()) != relay {
 		return s.grant.GetTicket()
 	}

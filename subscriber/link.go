@@ -27,6 +27,8 @@ type link struct {
 	err error
 	// hasReplacedKey means that the link verifies frames with a publisher key that has since been replaced.
 	hasReplacedKey bool
+	// lastTicket is set if the service key was replaced after the relay left the route. That relay accepts no later ticket.
+	lastTicket *apiv1.Ticket
 }
 
 // provenRun is shown to each relay. One that has restarted would otherwise confirm a superseded publisher's messages,
@@ -64,7 +66,7 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
 	opened := &link{relay: relay, endpoint: s.grant.findRelay(relay), dialedAt: s.getTime()}
 	if replaced := s.links[relay]; replaced != nil {
-		opened.endpoint = cmp.Or(opened.endpoint, replaced.endpoint)
+		opened.endpoint, opened.lastTicket = cmp.Or(opened.endpoint, replaced.endpoint), replaced.lastTicket
 		replaced.Close()
 		s.queue.resumed.Broadcast()
 	}

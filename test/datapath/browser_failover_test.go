@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/subscriber"
 )
 
 // A hidden tab delays a timeout that another timeout's callback has set. Here such a timeout never fires.
@@ -128,4 +129,20 @@ func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
 	defer mutex.Unlock()
 	require.Len(t, frozenAddresses, relayCount-1)
 	require.Zero(t, evaluateScript[int](p, "maxPendingCount"), "a handshake waited in the browser behind another")
+}
+
+func TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	p.publishToAllRelays(1, 8)
+	require.Empty(t, p.tryOpen(nil))
+	p.runScript(`window.iterator = subscription[Symbol.asyncIterator]()`)
+	getStats := func() subscriber.Stats {
+		return subscriber.Stats{PrimaryRelay: subscriber.RelayID(p.getStatistic("primaryRelayId")), Grants: uint64(p.getStatistic("grantCount"))}
+	}
+	p.requireDepartedBacklog(getStats, func(payloads [][]byte) {
+		for _, payload := range payloads {
+			number := evaluateScript[string](p, `iterator.next().then(({ value }) => value.kind === "gap" ? "gap" : String(Number(new TextDecoder().decode(value.payload))))`)
+			require.Equal(t, strings.TrimLeft(string(payload), "0"), number)
+		}
+	})
 }

@@ -10,7 +10,9 @@ import { Core } from "../core/state.js";
 import { getCoreStatus } from "../core/status.js";
 import { stepCore } from "../core/subscription.js";
 import { CloseCode } from "../generated/streamjury/v1/stream_pb.js";
+import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { millisecond } from "../time.js";
+import { areBytesEqual } from "../wire/bytes.js";
 import type { SubscriberKey } from "../wire/identity.js";
 import { applyTimeout, getTime, Timer } from "./clock.js";
 import { Condition } from "./condition.js";
@@ -34,6 +36,8 @@ export class Driver {
   private readonly watcher: StatusWatcher;
   private readonly linksWithReplacedKey = new WeakSet<RelayLink>();
   private readonly links = new Map<RelayId, RelayLink>();
+  /** Has the linked relays that left the route before the service key was replaced. They accept no later ticket. */
+  private readonly lastTickets = new Map<RelayId, Ticket>();
   private highestRun: { generation: bigint; frame: Frame } | undefined;
   private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
   /** Notified after each event. */
@@ -54,7 +58,8 @@ export class Driver {
     this.issuer = new IssuerSession(settings, key);
     this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),
-      handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && link.renewTicket(ticket)),
+      handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && !this.lastTickets.has(id) && link.renewTicket(ticket)),
+      handleRenewal: (previous, next) => this.updateLastTickets(previous, next),
       handleIssuerFailure: () => this.queue.restartKeyTimeout(),
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
@@ -160,6 +165,19 @@ export class Driver {
     if (closure) this.handleEvent({ kind: EventKind.StreamClosed });
   }
 
+  private updateLastTickets(previous: Grant, next: Grant): void {
+    const hasNewServiceKey = !areBytesEqual(previous.route.serviceKey, next.route.serviceKey);
+    for (const [relayId, link] of this.links) {
+      if (next.findRelay(relayId)) {
+        if (this.lastTickets.delete(relayId)) link.renewTicket(next.ticket);
+      } else if (hasNewServiceKey && !previous.findRelay(relayId) && !this.lastTickets.has(relayId)) {
+        const lastTicket = previous.message.reserveTicket ?? previous.ticket;
+        this.lastTickets.set(relayId, lastTicket);
+        link.renewTicket(lastTicket);
+      }
+    }
+  }
+
   private handleRefusal(refusal: AccessError): void {
     if (this.core.hasEnded) return;
     this.refusal = refusal; // After a denial, a closure's error would state that the remaining messages were delivered.
@@ -183,6 +201,7 @@ export class Driver {
         return this.openLink(action.relay, action.mode);
       case ActionKind.Close:
         this.links.delete(action.relay);
+        this.lastTickets.delete(action.relay);
         return link?.close();
       case ActionKind.SetMode:
         return link?.setMode(action.mode);
@@ -215,9 +234,9 @@ export class Driver {
     const replaced = this.links.get(relayId);
     replaced?.close();
     const link: RelayLink = new RelayLink({
-      relay: grant.route.relays.find((relay) => relay.relayId === relayId) ?? replaced!.config.relay,
+      relay: grant.findRelay(relayId) ?? replaced!.config.relay,
       grant,
-      ticket: this.keeper.getTicket(relayId),
+      ticket: this.lastTickets.get(relayId) ?? this.keeper.getTicket(relayId),
       key: this.key,
       mode,
       runFrame: this.highestRun?.frame,

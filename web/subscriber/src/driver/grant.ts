@@ -1,7 +1,7 @@
 import { equals } from "@bufbuild/protobuf";
 import type { Route } from "../core/event.js";
 import type { Grant as GrantMessage } from "../generated/streamjury/v1/issuer_pb.js";
-import { RelayEndpointSchema, type StreamRoute } from "../generated/streamjury/v1/records_pb.js";
+import { type RelayEndpoint, RelayEndpointSchema, type StreamRoute } from "../generated/streamjury/v1/records_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { type Duration, millisecond, type Time } from "../time.js";
 import { Decrypter } from "../wire/batch.js";
@@ -88,6 +88,10 @@ export class Grant {
     const message = { ...this.message, ticket: previous.ticket, reportRight, reserveTicket: this.message.reserveTicket ?? this.ticket };
     if (renewAtMs < message.renewAtMs) message.renewAtMs = renewAtMs;
     return new Grant(message, this.route, previous.ticket, this.stream, this.receivedAt, previous);
+  }
+
+  findRelay(relayId: number): RelayEndpoint | undefined {
+    return this.route.relays.find((relay) => relay.relayId === relayId);
   }
 
   createCoreRoute(disableReceipts: boolean): Route {

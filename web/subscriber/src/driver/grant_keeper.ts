@@ -16,6 +16,8 @@ const maxUrgentGrantInterval = 5 * second;
 export interface GrantListener {
   /** closure is the refusal that came with the grant of a closed stream. */
   handleGrant(grant: Grant, closure?: AccessError): void;
+  /** Precedes handleTicket and handleGrant for each grant but the first. */
+  handleRenewal(previous: Grant, next: Grant): void;
   /** Receives the ticket that the link to relayId, or else every link, must show from now on. */
   handleTicket(ticket: Ticket, relayId?: number): void;
   /** Follows each request that got neither a grant nor the stream's closure. */
@@ -138,6 +140,7 @@ export class GrantKeeper {
     const continued = this.current && received.inheritTicket(this.current.grant);
     const grant = continued ?? received;
     if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;
+    if (this.current) this.listener.handleRenewal(this.current.grant, grant);
     if (this.current && continued) {
       this.current = { grant, ticket: this.current.ticket };
     } else {
