@@ -133,7 +133,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A restart during a ledger outage costs a relay about two seconds more than its downtime](bugs/publisher-redial-is-unpaid.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [One TCP reset costs a slow reader the backlog of a relay that has left](bugs/reset-drops-departed-backlog.md)
 - [A relay that has restarted no longer announces a second run](bugs/restart-hides-second-run.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
@@ -383,6 +382,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
 - [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
+- [One TCP reset costs a slow reader the backlog of a relay that has left](bugs/reset-drops-departed-backlog.md)
 - [A publisher's restart soon after a burst makes a relay pay for loss within its 1%](bugs/restart-after-burst-burns-allowed-loss.md)
 - [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
 - [After one relay's restart, `--latest` starts with an outdated message](bugs/restarted-relay-gives-outdated-latest.md)

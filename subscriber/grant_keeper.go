@@ -178,7 +178,9 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 		s.refreshGrantLocked(true)
 	}
 	if closure == nil || route.IsFinal || route.HasNewKeys || !next.hasSameRelays(previous) { // Any other route would restart the drain.
+		s.replacedGrant = previous
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
+		s.replacedGrant = nil
 	}
 	if closure != nil {
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})

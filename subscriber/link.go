@@ -69,6 +69,8 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		opened.endpoint, opened.lastTicket = cmp.Or(opened.endpoint, replaced.endpoint), replaced.lastTicket
 		replaced.Close()
 		s.queue.resumed.Broadcast()
+	} else if opened.endpoint == nil {
+		opened.endpoint = s.replacedGrant.findRelay(relay)
 	}
 	// The core closes every link before it ends, and the last event of each ends its handshake.
 	handshake, endHandshake := context.WithCancel(context.Background())

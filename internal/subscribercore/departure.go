@@ -9,15 +9,19 @@ import (
 // A relay that has left the route completes its live feed, and may be the only one that retains the backlog. It is in
 // Subscription.departed, and neither primary nor backup, until it has completed that feed or fails to advance the head.
 
-// departRelay keeps the relay's link if that is live.
+// departRelay keeps the relay's link if that is live. A disconnection causes an early grant, so the feed may be between two links.
 func (s *Subscription) departRelay(relay *relayState) {
-	if relay.link == nil || !relay.link.isLive() {
+	switch {
+	case relay.link != nil && relay.link.isLive():
+		relay.isDeparted, relay.mayRedial, s.departed = true, true, append(s.departed, relay)
+		relay.repair.restartTimers(s.now)
+		s.linkCount--
+	case relay.link == nil && s.start.isFixed && (relay == s.relays[0] || relay.detachedHead != 0):
+		relay.isDeparted, s.departed = true, append(s.departed, relay)
+		s.redialDepartedRelay(relay)
+	default:
 		s.closeLink(relay)
-		return
 	}
-	relay.isDeparted, relay.mayRedial, s.departed = true, true, append(s.departed, relay)
-	relay.repair.restartTimers(s.now)
-	s.linkCount--
 }
 
 // redialDepartedRelay replaces the relay's link with a feed from the head, which verifies with the current keys.
@@ -27,7 +31,7 @@ func (s *Subscription) redialDepartedRelay(relay *relayState) {
 		return
 	}
 	mode := Mode{Start: StartAfter, After: s.GetHead()}
-	relay.link, relay.mayRedial = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode}), false
+	relay.link, relay.mayRedial, relay.hasAdvancedHead = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode}), false, false
 	relay.repair = repairState{readyAt: s.now, progressAt: s.now}
 	s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
 }
@@ -58,7 +62,10 @@ func (s *Subscription) takeRelay(id protocol.RelayID) *relayState {
 func (s *Subscription) maintainDeparted() {
 	for _, relay := range slices.Clone(s.departed) {
 		isReplaced := len(s.relays) > 0 && s.relays[0].link != nil && s.relays[0].link.isDelivering() && !s.order.hasMissing()
-		if isReplaced || s.pollDeadline(relay.repair.readyAt.Add(repairTimeout)) {
+		if hasTimedOut := !isReplaced && s.pollDeadline(relay.repair.readyAt.Add(repairTimeout)); hasTimedOut && relay.hasAdvancedHead {
+			s.redialDepartedRelay(relay)
+			s.pollDeadline(s.now.Add(repairTimeout))
+		} else if hasTimedOut || isReplaced {
 			s.closeDepartedLink(relay)
 		}
 	}
@@ -73,7 +80,7 @@ func (s *Subscription) handleDepartedEvent(relay *relayState, event LinkEvent) {
 	case event.Kind == LinkClosed:
 		s.closeDepartedLink(relay)
 	case s.GetHead() > head:
-		relay.mayRedial = true
+		relay.mayRedial, relay.hasAdvancedHead = true, true
 		relay.repair.restartTimers(s.now)
 	}
 }

@@ -52,6 +52,21 @@ func TestDepartedRelayScenarios(t *testing.T) {
 			}
 			m.requireCompletedDeparture()
 		},
+		"primary_that_leaves_before_its_redial_completes_its_backlog": func(_ *testing.T, m *model) {
+			m.startDepartedBacklog()
+			m.step(Event{Kind: EventLink, Relay: 1, Link: LinkEvent{Kind: LinkClosed}})
+			m.sendRoute()
+			m.requireCompletedDeparture()
+		},
+		"departed_relay_is_redialed_after_a_timeout": func(_ *testing.T, m *model) {
+			m.startDepartedBacklog()
+			m.sendRoute()
+			m.advance(repairTimeout)
+			for index := range m.relays[0].connection.queue {
+				m.relays[0].connection.queue[index] = func() {}
+			}
+			m.requireCompletedDeparture()
+		},
 		"dead_departed_relay_is_redialed_once": func(t *testing.T, m *model) {
 			m.startDepartedBacklog()
 			m.sendRoute()

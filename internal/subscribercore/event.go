@@ -57,7 +57,7 @@ type ActionKind uint8
 
 const (
 	// ActionDial opens a link: Relay, Mode. The driver queues the link's frames until it is open. For a relay
-	// that has left the route it replaces the present link, at the same endpoint.
+	// that has left the route it replaces any present link, and uses the relay's last endpoint.
 	ActionDial ActionKind = iota
 	// ActionClose closes a link, whose further events the driver discards: Relay.
 	ActionClose

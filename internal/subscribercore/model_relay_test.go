@@ -142,7 +142,7 @@ func (r *modelRelay) forwardFrame(header wire.Header) {
 
 func (r *modelRelay) execute(action Action) {
 	m := r.model
-	if isRedial := action.Kind == ActionDial && !slices.Contains(m.route.Relays, r.id); isRedial {
+	if isRedial := action.Kind == ActionDial && r.connection != nil && !slices.Contains(m.route.Relays, r.id); isRedial {
 		r.execute(Action{Kind: ActionClose, Relay: r.id})
 	}
 	if (action.Kind == ActionDial) != (r.connection == nil) {

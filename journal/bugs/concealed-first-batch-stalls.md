@@ -15,5 +15,10 @@ when the stream leaves its idle state, and nothing else. That costs a standing c
 burst, but no traffic while the stream is idle, and far less than `LiveBackup`. So a fix has a price, and is not impossible. It was not
 built.
 
+**Attempt, not kept.** `needsLiveBackup` kept a backup live until the primary had shown a burst, which needs no change of the protocol. In the model the delay
+fell below 2 s. But every subscription of an idle or slow stream then has two feeds for good. That doubles its connections and deliveries, and relays that
+are assigned one connection for each subscriber would close backups for capacity, including those that repair a loss. That is worse than a delay which the
+subscriber guide states.
+
 **Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/subscribercore requires the documented bound, and has
 the second as an expected failure.

@@ -14,4 +14,6 @@ about 3,200 of 6,000 confirmed lines, and a gap. Without the replacement it gets
 
 **Fix and test.** Those of [key-change-drops-batches-in-flight](key-change-drops-batches-in-flight.md).
 
-**Cost.** A relay that has left does not learn of a new service key, so it still closes the feed at that key's first ticket.
+**Cost.** A relay that has left does not learn of a new service key, and closed the feed at that key's first ticket. Both subscribers now show it the
+last ticket of the replaced key instead (`TestDepartedRelayCompletesItsBacklogAfterAServiceKeyChange` in test/datapath). The feed still ends when that ticket
+expires, or if one grant has both the departure and the new key.

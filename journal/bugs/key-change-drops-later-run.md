@@ -17,6 +17,9 @@ was lost with 15 s and a ticket's renewal between the two changes, probably beca
 keys (`redialDepartedRelay` in internal/subscribercore/departure.go). That also covers a reset, a second change of keys, a change in the same grant as the departure, and a
 slow page that closes its socket. A relay that leaves during a dial keeps its link too.
 
-**Cost.** One dial of a relay that has stopped. It is repeated only after it has advanced the head, and a frozen relay delays a gap by 5 s.
+The first version missed two cases. A disconnection causes an early grant, which can [remove the primary before its redial](reset-drops-departed-backlog.md). A feed
+that had advanced the head was also given up after one silence of 5 s. Both now get that dial.
+
+**Cost.** One dial of a relay that has stopped. It is repeated only after it has advanced the head, and a frozen relay delays a gap by up to 10 s.
 
 **Test.** `TestDepartedRelayScenarios` in internal/subscribercore, whose vectors the browser subscriber replays.

@@ -1,6 +1,6 @@
 # One TCP reset costs a slow reader the backlog of a relay that has left
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the delivery.
 
@@ -14,6 +14,9 @@ and so it does if it cannot reach the issuer. The second release loses lines too
 redial by 50 to 100 ms, and `handleFaultLocked` (subscriber/link.go) asks the issuer for a new grant at once. That grant arrives first and lacks the relay. `departRelay`
 (internal/subscribercore/departure.go) forgets a relay that has no link, so the redial of [key-change-drops-later-run](key-change-drops-later-run.md) never applies.
 
-**Not fixed.** Nothing was tried.
+**Fix.** Both subscribers dial a primary that leaves without a link, and a backup whose link failed in a backlog. They take its endpoint from the replaced grant.
 
-**Test.** test/reproductions/clients/reset-drops-departed-backlog.sh.
+**Cost.** One more dial of a primary that has stopped. It ends once the new primary delivers from the head.
+
+**Tests.** `primary_that_leaves_before_its_redial_completes_its_backlog` of `TestDepartedRelayScenarios` in internal/subscribercore, and
+`TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange` in test/datapath.

@@ -9,7 +9,11 @@ A burst above that is delayed for every subscriber.
 
 **Cause.** A slow reader is promised its backlog, and a relay's memory is bounded, so only slowing the publisher can keep that promise.
 
-**No further fix was tried.** [relay-backpressure](../relay-backpressure.md) has the options that were: a reader now causes this only near half of
+**Failed attempt.** The publisher slowed only when a majority of the relays asked. With a `history_mib` of 64 and a reader at 3 MB/s, a burst of 70 MB
+then took 10 s in place of 32 s, and the reader got 5,653 of 7,000 confirmed lines in place of all. One run each; that build also had the attempt of
+[goodput-falls-under-overload](goodput-falls-under-overload.md). A loss is worse than the delay, so a fix needs a backlog on disk, which was not built.
+
+**Earlier options.** [relay-backpressure](../relay-backpressure.md) has them: a reader now causes this only near half of
 what the stream can retain, and for a minute of lag. Removing it would turn the delay into lost messages.
 
 **Test.** `TestOneRelaysSlowReaderDelaysNoOtherSubscriber` in internal/publishercore is an expected failure.

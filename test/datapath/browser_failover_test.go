@@ -3,6 +3,7 @@
 package datapath_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -136,13 +137,17 @@ func TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange(t *testing.T) {
 	p.publishToAllRelays(1, 8)
 	require.Empty(t, p.tryOpen(nil))
 	p.runScript(`window.iterator = subscription[Symbol.asyncIterator]()`)
+	p.runScript(`window.readDeliveries = async (count) => {
+		while (count-- > 0) {
+			const { value } = await iterator.next();
+			deliveries.push({ kind: value.kind, payload: new TextDecoder().decode(value.payload) });
+		}
+	}`)
 	getStats := func() subscriber.Stats {
 		return subscriber.Stats{PrimaryRelay: subscriber.RelayID(p.getStatistic("primaryRelayId")), Grants: uint64(p.getStatistic("grantCount"))}
 	}
 	p.requireDepartedBacklog(getStats, func(payloads [][]byte) {
-		for _, payload := range payloads {
-			number := evaluateScript[string](p, `iterator.next().then(({ value }) => value.kind === "gap" ? "gap" : String(Number(new TextDecoder().decode(value.payload))))`)
-			require.Equal(t, strings.TrimLeft(string(payload), "0"), number)
-		}
+		p.runScript(fmt.Sprintf("readDeliveries(%d)", len(payloads)))
+		p.requirePayloads(payloads)
 	})
 }

@@ -17,7 +17,7 @@ test("an outage of the issuers does not count toward the timeout of a payload ke
 
   nowMs += 20_000;
   const unreachable = { requestGrant: () => Promise.reject(new Error("unreachable")) } as unknown as IssuerSession;
-  const keeper = new GrantKeeper(unreachable, false, { handleGrant() {}, handleTicket() {}, handleRefusal() {}, handleIssuerFailure: () => queue.restartKeyTimeout() });
+  const keeper = new GrantKeeper(unreachable, false, { handleGrant() {}, handleRenewal() {}, handleTicket() {}, handleRefusal() {}, handleIssuerFailure: () => queue.restartKeyTimeout() });
   keeper.start();
   await new Promise((resolve) => setTimeout(resolve));
   keeper.stop();

@@ -10,8 +10,9 @@ import { closeLink, type LinkedRelay, RelayState } from "./relays.js";
 import { RepairState, repairTimeout } from "./repair.js";
 import type { Core } from "./state.js";
 
-/** Keeps the relay's link if that is live. */
+/** Keeps the relay's link if that is live. A disconnection causes an early grant, so the feed may be between two links. */
 export function departRelay(core: Core, relay: RelayState): void {
+  if (!relay.link && core.start.isFixed && (relay === core.primary || relay.detachedHead)) return redialDepartedRelay(core, relay);
   if (!relay.hasLink() || !relay.link.isLive) return closeLink(core, relay);
   core.departed.set(relay.id, relay);
   relay.mayRedial = true;
@@ -22,8 +23,8 @@ export function departRelay(core: Core, relay: RelayState): void {
 export function redialDepartedRelay(core: Core, relay: RelayState): void {
   if (!core.start.isFixed) return closeDepartedLink(core, relay);
   const mode: Mode = { start: Start.AFTER, after: core.head };
-  relay.link = new Link(core.now, core.timing, mode, defaultConnectTimeout);
-  relay.mayRedial = false;
+  core.departed.set(relay.id, Object.assign(relay, { link: new Link(core.now, core.timing, mode, defaultConnectTimeout) }));
+  relay.mayRedial = relay.hasAdvancedHead = false;
   relay.repair = new RepairState();
   relay.repair.restartTimers(core.now);
   core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
@@ -50,7 +51,11 @@ export function maintainDeparted(core: Core): void {
   for (const relay of core.departed.values()) {
     const primary = core.relays[0]?.link;
     const isReplaced = primary?.isDelivering && !core.order.hasMissing;
-    if (isReplaced || core.pollDeadline(relay.repair.readyAt + repairTimeout)) closeDepartedLink(core, relay);
+    const hasTimedOut = !isReplaced && core.pollDeadline(relay.repair.readyAt + repairTimeout);
+    if (hasTimedOut && relay.hasAdvancedHead) {
+      redialDepartedRelay(core, relay);
+      core.pollDeadline(core.now + repairTimeout);
+    } else if (hasTimedOut || isReplaced) closeDepartedLink(core, relay);
   }
 }
 
@@ -62,7 +67,7 @@ export function handleDepartedEvent(core: Core, relay: LinkedRelay, event: LinkE
     if (relay.mayRedial && !event.isUnassigned) redialDepartedRelay(core, relay);
     else closeDepartedLink(core, relay);
   } else if (core.head > head) {
-    relay.mayRedial = true;
+    relay.mayRedial = relay.hasAdvancedHead = true;
     relay.repair.restartTimers(core.now);
   }
 }

@@ -38,6 +38,8 @@ export class Driver {
   private readonly links = new Map<RelayId, RelayLink>();
   /** Has the linked relays that left the route before the service key was replaced. They accept no later ticket. */
   private readonly lastTickets = new Map<RelayId, Ticket>();
+  /** Has the endpoints of the relays that the latest route has removed. */
+  private replacedGrant: Grant | undefined;
   private highestRun: { generation: bigint; frame: Frame } | undefined;
   private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
   /** Notified after each event. */
@@ -59,7 +61,10 @@ export class Driver {
     this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),
       handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && !this.lastTickets.has(id) && link.renewTicket(ticket)),
-      handleRenewal: (previous, next) => this.updateLastTickets(previous, next),
+      handleRenewal: (previous, next) => {
+        this.replacedGrant = previous;
+        this.updateLastTickets(previous, next);
+      },
       handleIssuerFailure: () => this.queue.restartKeyTimeout(),
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
@@ -234,7 +239,7 @@ export class Driver {
     const replaced = this.links.get(relayId);
     replaced?.close();
     const link: RelayLink = new RelayLink({
-      relay: grant.findRelay(relayId) ?? replaced!.config.relay,
+      relay: grant.findRelay(relayId) ?? replaced?.config.relay ?? this.replacedGrant!.findRelay(relayId)!,
       grant,
       ticket: this.lastTickets.get(relayId) ?? this.keeper.getTicket(relayId),
       key: this.key,
