@@ -373,6 +373,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Removing an issuer erases its audience, and a relay that loses 0.5% then loses up to half of its pay](bugs/removed-issuer-burns-allowed-loss.md)
 - [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
 - [A sentinel burns an honest relay's pay if its proxy takes 2 s to report a missing route](bugs/repeated-dial-hides-missing-route.md)
+- [A receipt whose answer is lost counts at two issuers](bugs/repeated-receipt-counts-twice.md)
 - [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)
 - [`relay replace-key` finds no relay if the configured node key is the new one](bugs/replace-key-looks-up-new-key.md)
 - [A relay never fills a gap with batches of the replaced publisher key](bugs/replaced-key-gap-stays-open.md)

@@ -1189,6 +1189,8 @@ type AccountClaim struct {
 	// of a later epoch: by that issuer if is_late, and otherwise by the next one.
 	OriginalEpoch uint64 `protobuf:"varint,9,opt,name=original_epoch,json=originalEpoch,proto3" json:"original_epoch,omitempty"`
 	IsLate        bool   `protobuf:"varint,20,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	// Equal for the copies of one receipt that a subscriber has sent, to one issuer or several. 0 if it is unknown.
+	ReceiptHash uint64 `protobuf:"fixed64,21,opt,name=receipt_hash,json=receiptHash,proto3" json:"receipt_hash,omitempty"`
 	// The relay's outage if all of its subscriptions had this receipt's. outage_ms raises no sum above it. 0 is no limit.
 	MaxRelayOutageMs float64 `protobuf:"fixed64,10,opt,name=max_relay_outage_ms,json=maxRelayOutageMs,proto3" json:"max_relay_outage_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1295,6 +1297,13 @@ func (x *AccountClaim) GetIsLate() bool {
 	return false
 }
 
+func (x *AccountClaim) GetReceiptHash() uint64 {
+	if x != nil {
+		return x.ReceiptHash
+	}
+	return 0
+}
+
 func (x *AccountClaim) GetMaxRelayOutageMs() float64 {
 	if x != nil {
 		return x.MaxRelayOutageMs
@@ -1389,7 +1398,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0epublisher_keys\x18\x02 \x03(\fR\rpublisherKeys\"<\n" +
 	"\x19GetPayloadSecretsResponse\x12\x1f\n" +
 	"\vshared_keys\x18\x01 \x03(\fR\n" +
-	"sharedKeys\"\x82\x03\n" +
+	"sharedKeys\"\xa5\x03\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1401,7 +1410,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
 	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance\x12%\n" +
 	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12\x17\n" +
-	"\ais_late\x18\x14 \x01(\bR\x06isLate\x12-\n" +
+	"\ais_late\x18\x14 \x01(\bR\x06isLate\x12!\n" +
+	"\freceipt_hash\x18\x15 \x01(\x06R\vreceiptHash\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
 	" \x01(\x01R\x10maxRelayOutageMs2\xba\x05\n" +
 	"\rIssuerService\x12T\n" +

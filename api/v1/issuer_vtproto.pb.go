@@ -498,6 +498,7 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.RelativeVariance = m.RelativeVariance
 	r.OriginalEpoch = m.OriginalEpoch
 	r.IsLate = m.IsLate
+	r.ReceiptHash = m.ReceiptHash
 	r.MaxRelayOutageMs = m.MaxRelayOutageMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1144,6 +1145,9 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 		return false
 	}
 	if this.IsLate != that.IsLate {
+		return false
+	}
+	if this.ReceiptHash != that.ReceiptHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2230,6 +2234,14 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiptHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceiptHash))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.IsLate {
 		i--
 		if m.IsLate {
@@ -2747,6 +2759,9 @@ func (m *AccountClaim) SizeVT() (n int) {
 	}
 	if m.IsLate {
 		n += 3
+	}
+	if m.ReceiptHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5340,6 +5355,16 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLate = bool(v != 0)
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptHash", wireType)
+			}
+			m.ReceiptHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiptHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,7 +123,7 @@ func (s *receiptState) replayEntry(epoch protocol.Epoch, entry logEntry) {
 			s.acceptClaims(epoch, entry.BatchID, claims)
 		} else {
 			s.acceptedBatches[forwardedBatch{epoch, entry.BatchID}] = true
-			s.recordUsedLimits(claims)
+			s.recordUsedLimits(s.recordReceipts(epoch, claims))
 		}
 	}
 }

@@ -152,3 +152,26 @@ func TestRestartKeepsTheBilledCountOfInheritedSubscribers(t *testing.T) {
 		require.InDelta(t, 1, countBilled(), 0)
 	}
 }
+
+func TestReceiptThatTwoIssuersHaveStoredCountsOnce(t *testing.T) {
+	weighReceipt := func() (*claimFixture, []*apiv1.AccountClaim) {
+		f := newClaimFixture(t)
+		f.runTicks(2*traffic.TicksPerEpoch + 2)
+		receipt := f.newOutageReceipt(testEpochLength, 0)
+		receipt.LossMillionths, receipt.LostMessageCount = 7000, 4
+		require.NoError(t, f.submitReceipt(receipt))
+		f.runTicks(traffic.TicksPerEpoch / 2)
+		return f, f.issuer.receipts.claims[2]
+	}
+	for _, delayTicks := range []int{0, traffic.TicksPerEpoch / 2} { // The second copy arrives in time, and late.
+		f, _ := weighReceipt()
+		_, repeated := weighReceipt()
+		f.runTicks(delayTicks)
+		f.crashIssuer()
+		require.NoError(t, f.issuer.receipts.addClaims(2, 2<<32, repeated))
+		f.runTicks(2 * traffic.TicksPerEpoch)
+		batches := f.issuer.receipts.listBatches()
+		require.Len(t, batches, 1)
+		require.EqualValues(t, 1, batches[0].Claims[0].ReceiptCount)
+	}
+}

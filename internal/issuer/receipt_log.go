@@ -47,6 +47,7 @@ type loggedSender struct {
 	AssignedUntil    protocol.Timestamp   `json:"assigned_until_ms"`
 	AssignedPeriods  []withholding.Period `json:"assigned_periods,omitempty"`
 	MovedAt          protocol.Timestamp   `json:"moved_at_ms,omitempty"`
+	ReceiptHash      uint64               `json:"receipt_hash,omitempty"`
 }
 
 type loggedTick struct {

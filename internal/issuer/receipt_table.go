@@ -51,6 +51,8 @@ type receiptState struct {
 	acceptedBatches       map[forwardedBatch]bool
 	// usedLimits holds what each account has claimed in limitedEpoch.
 	usedLimits map[uint64]float64
+	// claimedReceipts has the hashes of the accepted claims, with the epoch that limits each.
+	claimedReceipts map[uint64]protocol.Epoch
 	// lastLoggedTick is from before the issuer's start, or nil.
 	lastLoggedTick *loggedTick
 	// batches wait for the ledger, oldest first.
@@ -92,7 +94,7 @@ func newReceiptState(parameters *apiv1.Parameters) receiptState {
 	return receiptState{
 		receipts: withholding.NewTable(parameters), routes: map[streamEpoch][]*apiv1.StreamRoute{}, loadedReceipts: map[receiptID]bool{},
 		weighedClaims: map[protocol.Epoch][]*apiv1.AccountClaim{}, claims: map[protocol.Epoch][]*apiv1.AccountClaim{}, acceptedBatches: map[forwardedBatch]bool{},
-		usedLimits: map[uint64]float64{},
+		usedLimits: map[uint64]float64{}, claimedReceipts: map[uint64]protocol.Epoch{},
 	}
 }
 
@@ -149,7 +151,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	sender := withholding.Subscription{
 		Stream: id.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
 		RightProbability: holder.receiptRightProbability, AssignedUntil: holder.getAssignmentEnd(id.relay, now),
-		AssignedPeriods: holder.listAssignedPeriods(id.relay, now), MovedAt: holder.movedAt,
+		AssignedPeriods: holder.listAssignedPeriods(id.relay, now), MovedAt: holder.movedAt, ReceiptHash: hashReceipt(receipt),
 	}
 	t.mutex.Lock()
 	err := t.checkReceiptLocked(id, holder.slot, current, granted)
@@ -310,7 +312,7 @@ func (t *receiptTable) addClaims(epoch protocol.Epoch, batchID uint64, claims []
 }
 
 func (s *receiptState) acceptClaims(epoch protocol.Epoch, batchID uint64, claims []*apiv1.AccountClaim) {
-	s.claims[epoch], s.acceptedBatches[forwardedBatch{epoch, batchID}] = append(s.claims[epoch], claims...), true
+	s.claims[epoch], s.acceptedBatches[forwardedBatch{epoch, batchID}] = append(s.claims[epoch], s.recordReceipts(epoch, claims)...), true
 }
 
 // limitClaimsLocked closes the epochs up to last to claims, and queues each relay's sum for the ledger. A batch's ID is
@@ -321,6 +323,7 @@ func (t *receiptTable) limitClaimsLocked(last protocol.Epoch, issuerIndex int) {
 	}
 	t.limitedEpoch, t.isUnsaved = last, true
 	maps.DeleteFunc(t.acceptedBatches, func(batch forwardedBatch, _ bool) bool { return batch.epoch < last })
+	maps.DeleteFunc(t.claimedReceipts, func(_ uint64, epoch protocol.Epoch) bool { return epoch < last })
 	clear(t.usedLimits)
 	t.recordUsedLimits(t.claims[last])
 	for _, epoch := range slices.Sorted(maps.Keys(t.claims)) {

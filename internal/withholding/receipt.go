@@ -26,6 +26,8 @@ type Subscription struct {
 	AssignedPeriods []Period
 	// MovedAt is when the subscription last came from another issuer, or 0.
 	MovedAt protocol.Timestamp
+	// ReceiptHash is that of the AccountClaim.
+	ReceiptHash uint64
 }
 
 // Period is an interval of network time.
@@ -113,7 +115,7 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			// A relay may spend its allowed loss on any streams, so a position without a billed subscription counts as served.
 			boundShare := min(deliveryShare, ownShare*position.countRepresented(receipt.BilledCount))
 			claim := &apiv1.AccountClaim{
-				Account: receipt.Account, AccountLimit: receipt.AccountLimit, RelayId: uint32(relay),
+				Account: receipt.Account, AccountLimit: receipt.AccountLimit, RelayId: uint32(relay), ReceiptHash: receipt.ReceiptHash,
 				PayPerMs: record.peakPay[relay] / epochMs,
 				LossMs:   max(count*sampleShare*min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs), weight*loss.otherMs),
 				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * boundShare * deliveryLossMs,
