@@ -104,7 +104,7 @@ func (l *link) applyEvent(target *stream, event func(now time.Time)) {
 	})
 }
 
-func (l *link) setConnected(isConnected bool) {
+func (l *link) setConnected(isConnected bool, redialDelay time.Duration) {
 	l.mutex.Lock()
 	l.isConnected, l.scheduled = isConnected, nil
 	streams := slices.Collect(maps.Values(l.streams))
@@ -113,6 +113,7 @@ func (l *link) setConnected(isConnected bool) {
 		l.applyEvent(stream, func(now time.Time) {
 			if isConnected {
 				stream.core.HandleConnect(now, l.relayID)
+				stream.core.SetRedialDelay(l.relayID, redialDelay)
 			} else {
 				stream.core.HandleDisconnect(now, l.relayID)
 			}
@@ -122,18 +123,21 @@ func (l *link) setConnected(isConnected bool) {
 
 func (l *link) maintainConnection(ctx context.Context) {
 	config := &l.publisher.config
-	for attempt := 0; ; attempt++ {
+	for attempt, failedAt := 0, time.Now(); ; attempt++ {
 		dialContext, cancel := context.WithTimeout(ctx, retry.GetDelay(attempt, minConnectTimeout, maxConnectTimeout))
+		dialedAt := time.Now()
 		current, err := dialSession(dialContext, l)
 		cancel()
 		if err == nil {
 			connectedAt := time.Now()
-			l.setConnected(true)
+			// A relay that kept the dial waiting was not back during the backoff.
+			l.setConnected(true, max(0, dialedAt.Sub(failedAt)-connectedAt.Sub(dialedAt)))
 			if err = current.run(ctx); time.Since(connectedAt) > maxRetryDelay {
 				attempt = 0
 			}
 		}
-		l.setConnected(false)
+		failedAt = time.Now()
+		l.setConnected(false, 0)
 		if ctx.Err() == nil {
 			config.Logger.Debug("relay link failed", "relay", l.relayID, "error", err)
 		}

@@ -59,6 +59,8 @@ type feed struct {
 	// isServing means that the next Ack extends the last period of service.
 	isServing bool
 	service   []ServicePeriod
+	// redialDelay moves the start of the next period back.
+	redialDelay time.Duration
 
 	// isWitness means that the relay has forgotten no run, and has no message above election.head.
 	isWitness bool

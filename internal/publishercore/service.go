@@ -19,10 +19,22 @@ type ServicePeriod struct {
 
 func (f *feed) recordService(now time.Time) {
 	if !f.isServing {
-		f.isServing, f.service = true, append(f.service, ServicePeriod{Relay: f.relay, Start: now})
+		start := now
+		if count := len(f.service); count > 0 {
+			start = now.Add(-min(f.redialDelay, now.Sub(f.service[count-1].End)))
+		}
+		f.isServing, f.redialDelay, f.service = true, 0, append(f.service, ServicePeriod{Relay: f.relay, Start: start})
 		f.service = slices.Delete(f.service, 0, max(0, len(f.service)-maxServicePeriods))
 	}
 	f.service[len(f.service)-1].End = now
+}
+
+// SetRedialDelay adds delay to the start of the next period of a relay that has served before. The relay may have
+// returned just after the last failed dial.
+func (s *Stream) SetRedialDelay(relay protocol.RelayID, delay time.Duration) {
+	if feed := s.findFeed(relay); feed != nil {
+		feed.redialDelay = delay
+	}
 }
 
 // HandlePong extends the service of a relay that follows the run and has acknowledged every batch sent to it.

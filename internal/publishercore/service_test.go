@@ -26,3 +26,19 @@ func TestPongExtendsOnlyTheServiceOfAnAttachedRelay(t *testing.T) {
 		require.Equal(t, period.Relay == getRelayID(0), period.End.Equal(pongTime), "relay %d", period.Relay)
 	}
 }
+
+func TestServiceAfterAReconnectionIncludesTheRedialDelay(t *testing.T) {
+	for delay, expectedGap := range map[time.Duration]time.Duration{2 * time.Second: 3 * time.Second, time.Minute: 0} {
+		w := newWorld(t)
+		p := w.startPublisher()
+		p.publishConfirmed("a")
+		p.disconnectRelays(0)
+		w.advanceTime(5 * time.Second)
+		p.SetRedialDelay(getRelayID(0), delay)
+		p.connectRelays(0)
+		p.publishConfirmed("b")
+		periods := p.ListService()
+		require.Equal(t, getRelayID(0), periods[1].Relay)
+		require.WithinDuration(t, periods[0].End.Add(expectedGap), periods[1].Start, 10*time.Millisecond, "delay %v", delay)
+	}
+}

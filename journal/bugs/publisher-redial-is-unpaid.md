@@ -1,6 +1,6 @@
 # A restart during a ledger outage costs a relay about two seconds more than its downtime
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the issuers and pay.
 
@@ -12,4 +12,10 @@ Commit a889453 does the same.
 **Cause** (read). Unobserved time is paid from the publisher's report, and a service period starts only when the publisher has dialed again. Its backoff reaches
 `maxRetryDelay` (publisher/link.go), 2 s before the jitter, whatever the epoch length.
 
-**Test.** test/reproductions/core/publisher-redial-is-unpaid.sh.
+**Fix.** The period after a reconnection starts one backoff earlier, less the time that the dial took, and never before the previous period's end.
+
+**Failed attempt.** Counting from the last failed dial passed the script. By reading, it pays a paused relay for a handshake that waits up to 12 s.
+
+**Cost.** A relay that returns at the end of the backoff is paid for about 2 s that it did not serve.
+
+**Test.** `TestServiceAfterAReconnectionIncludesTheRedialDelay` in internal/publishercore.
