@@ -88,8 +88,8 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 
 // excuseRedialDelay follows the primary's recovery. It may have returned at the start of the subscriber's last backoff.
 func (s *Subscription) excuseRedialDelay() {
-	if primary := s.relays[0]; !s.loss.disconnectedAt.IsZero() {
-		s.loss.policy.ExcusePeriod(s.loss.disconnectedAt, primary.dialedAt.Add(primary.link.responseTimeout))
+	if !s.loss.disconnectedAt.IsZero() {
+		s.loss.policy.ExcusePeriod(s.loss.disconnectedAt, s.relays[0].dialedAt)
 		s.loss.disconnectedAt = time.Time{}
 	}
 }

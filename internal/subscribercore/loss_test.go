@@ -21,6 +21,10 @@ func claimOutage(t *testing.T, failure behavior, streamDeadline, start, end time
 	m.publishBatches(int((end-start)/interval), interval)
 	m.relays[0].setBehavior(behavior{})
 	m.publishBatches(int(time.Minute/interval), interval)
+	return m.closeAndSumOutages()
+}
+
+func (m *model) closeAndSumOutages() (claimed [2]time.Duration) {
 	m.step(Event{Kind: EventClose})
 	for _, step := range m.steps {
 		for _, action := range step.actions {
@@ -53,4 +57,18 @@ func TestUnansweredDialIsNoOutageOfAPrimaryThatHasReturned(t *testing.T) {
 		violation = fmt.Errorf("the claimed outage is %v, expected at most %v", claimed[0], downtime)
 	}
 	expectedfailure.Require(t, "redial-delay-counts-as-outage", violation)
+}
+
+func TestSlowDialExcusesNoOutage(t *testing.T) {
+	const interval, downtime, handshakeDelay = 100 * time.Millisecond, 100 * time.Millisecond, 4 * time.Second
+	m := newModel(t, 1, 5)
+	m.route.Deadline = 500 * time.Millisecond
+	m.subscribe(Config{})
+	m.publishBatches(100, interval)
+	m.relays[0].setBehavior(behavior{isDown: true})
+	m.publishBatches(int(downtime/interval), interval)
+	m.relays[0].setBehavior(behavior{})
+	m.relays[0].handshakeDelay = handshakeDelay
+	m.publishBatches(600, interval)
+	require.GreaterOrEqual(t, m.closeAndSumOutages()[0], handshakeDelay-2*m.route.Deadline)
 }

@@ -91,7 +91,7 @@ export function recordPrimaryFault(core: Core, event: LinkEvent, fault: Fault): 
 /** Follows the primary's recovery. It may have returned at the start of the subscriber's last backoff. */
 function excuseRedialDelay({ loss, primary }: Core): void {
   if (loss.disconnectedAt === undefined) return;
-  loss.policy.excusePeriod(loss.disconnectedAt, primary.dialedAt + primary.link!.responseTimeout);
+  loss.policy.excusePeriod(loss.disconnectedAt, primary.dialedAt);
   loss.disconnectedAt = undefined;
 }
 
