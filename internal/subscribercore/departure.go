@@ -30,9 +30,14 @@ func (s *Subscription) redialDepartedRelay(relay *relayState) {
 		s.closeDepartedLink(relay)
 		return
 	}
-	mode := Mode{Start: StartAfter, After: s.GetHead()}
-	relay.link, relay.mayRedial, relay.hasAdvancedHead = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode}), false, false
+	relay.mayRedial, relay.mayRepeatTimeout, relay.failureCount = false, false, 0
 	relay.repair = repairState{readyAt: s.now, progressAt: s.now}
+	s.replaceDepartedLink(relay)
+}
+
+func (s *Subscription) replaceDepartedLink(relay *relayState) {
+	mode := Mode{Start: StartAfter, After: s.GetHead()}
+	relay.link = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode})
 	s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
 }
 
@@ -53,6 +58,10 @@ func (s *Subscription) takeRelay(id protocol.RelayID) *relayState {
 	if relay == nil {
 		return &relayState{id: id}
 	}
+	if relay.link.isClosed {
+		s.closeDepartedLink(relay)
+		return &relayState{id: id}
+	}
 	relay.isDeparted, s.departed = false, removeRelay(s.departed, relay)
 	s.linkCount++
 	return relay
@@ -62,12 +71,19 @@ func (s *Subscription) takeRelay(id protocol.RelayID) *relayState {
 func (s *Subscription) maintainDeparted() {
 	for _, relay := range slices.Clone(s.departed) {
 		isReplaced := len(s.relays) > 0 && s.relays[0].link != nil && s.relays[0].link.isDelivering() && !s.order.hasMissing()
-		if hasTimedOut := !isReplaced && s.pollDeadline(relay.repair.readyAt.Add(repairTimeout)); hasTimedOut && relay.hasAdvancedHead {
-			s.redialDepartedRelay(relay)
-			s.pollDeadline(s.now.Add(repairTimeout))
-		} else if hasTimedOut || isReplaced {
-			s.closeDepartedLink(relay)
+		if len(s.relays) > 0 && s.relays[0].failureCount > 0 && findOpenRelay(s.relays) == nil {
+			relay.mayRepeatTimeout = true
 		}
+		switch hasTimedOut := isDue(s.now, relay.repair.readyAt.Add(repairTimeout)); {
+		case isReplaced, hasTimedOut && !relay.mayRepeatTimeout:
+			s.closeDepartedLink(relay)
+			continue
+		case hasTimedOut:
+			s.redialDepartedRelay(relay)
+		case relay.link.isClosed && s.pollDeadline(relay.redialAt):
+			s.replaceDepartedLink(relay)
+		}
+		s.pollDeadline(relay.repair.readyAt.Add(repairTimeout))
 	}
 }
 
@@ -75,12 +91,15 @@ func (s *Subscription) handleDepartedEvent(relay *relayState, event LinkEvent) {
 	head := s.GetHead()
 	relay.link.Step(s.now, event) // Its faults do not count, but the relay may join the route again.
 	switch s.acceptEvent(relay, event); {
-	case event.Kind == LinkClosed && relay.mayRedial && !event.IsUnassigned:
-		s.redialDepartedRelay(relay)
-	case event.Kind == LinkClosed:
+	case event.Kind == LinkClosed && event.IsUnassigned:
 		s.closeDepartedLink(relay)
+	case event.Kind == LinkClosed && relay.mayRedial:
+		s.redialDepartedRelay(relay)
+	case event.Kind == LinkClosed: // The driver keeps the ended link, which has the relay's endpoint.
+		relay.redialAt = s.now.Add(s.addJitter(getBackoff(minResponseTimeout, relay.failureCount, repairTimeout/4)))
+		relay.failureCount++
 	case s.GetHead() > head:
-		relay.mayRedial, relay.hasAdvancedHead = true, true
+		relay.mayRedial, relay.mayRepeatTimeout = true, true
 		relay.repair.restartTimers(s.now)
 	}
 }

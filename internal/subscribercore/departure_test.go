@@ -29,6 +29,19 @@ func (m *model) requireCompletedDeparture() {
 	require.Nil(m.t, m.relays[0].connection)
 }
 
+func (m *model) refuseConnections(relays []*modelRelay, duration time.Duration) {
+	m.frameTime = time.Millisecond
+	for _, relay := range relays {
+		if relay.setBehavior(behavior{isDown: true}); relay.connection != nil {
+			m.step(Event{Kind: EventLink, Relay: relay.id, Link: LinkEvent{Kind: LinkClosed}})
+		}
+	}
+	m.advance(duration)
+	for _, relay := range relays {
+		relay.setBehavior(behavior{})
+	}
+}
+
 func TestDepartedRelayScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"departed_relay_supplies_a_later_run_after_a_key_change": func(_ *testing.T, m *model) {
@@ -67,20 +80,25 @@ func TestDepartedRelayScenarios(t *testing.T) {
 			}
 			m.requireCompletedDeparture()
 		},
-		"dead_departed_relay_is_redialed_once": func(t *testing.T, m *model) {
+		"departed_relay_outlasts_its_short_outage": func(_ *testing.T, m *model) {
 			m.startDepartedBacklog()
 			m.sendRoute()
-			m.relays[0].setBehavior(behavior{isDown: true})
-			m.step(Event{Kind: EventLink, Relay: 1, Link: LinkEvent{Kind: LinkClosed}})
-			m.advance(time.Minute)
+			m.refuseConnections(m.relays[:1], 2*time.Second)
+			m.requireCompletedDeparture()
+		},
+		"departed_relay_outlasts_the_subscribers_outage": func(_ *testing.T, m *model) {
+			m.startDepartedBacklog()
+			m.sendRoute()
+			m.advance(repairTimeout)
+			m.refuseConnections(m.relays, 20*time.Second)
+			m.requireCompletedDeparture()
+		},
+		"backlog_of_a_dead_departed_relay_is_a_gap": func(t *testing.T, m *model) {
+			m.startDepartedBacklog()
+			m.sendRoute()
+			m.refuseConnections(m.relays[:1], repairTimeout+time.Second)
 			require.Positive(t, m.requireDelivery())
-			dialCount := 0
-			for _, dial := range m.listActions(ActionDial) {
-				if dial.Relay == 1 {
-					dialCount++
-				}
-			}
-			require.Equal(t, 2, dialCount)
+			require.Nil(t, m.relays[0].connection)
 		},
 	})
 }

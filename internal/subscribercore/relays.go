@@ -36,8 +36,8 @@ type relayState struct {
 	isDeparted     bool
 	// mayRedial is false from the redial of a departed relay until it advances the head.
 	mayRedial bool
-	// hasAdvancedHead means that a departed relay's present link has done so since the departure.
-	hasAdvancedHead bool
+	// mayRepeatTimeout means that a departed relay has done so, or that no relay was reachable, during its present timeout.
+	mayRepeatTimeout bool
 	// detachedHead is 0, or the position at which the backup's link failed in a backlog.
 	detachedHead protocol.Sequence
 	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its

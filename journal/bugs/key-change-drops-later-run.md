@@ -18,8 +18,9 @@ keys (`redialDepartedRelay` in internal/subscribercore/departure.go). That also 
 slow page that closes its socket. A relay that leaves during a dial keeps its link too.
 
 The first version missed two cases. A disconnection causes an early grant, which can [remove the primary before its redial](reset-drops-departed-backlog.md). A feed
-that had advanced the head was also given up after one silence of 5 s. Both now get that dial.
+that had advanced the head was also given up after one silence of 5 s. Both now get that dial. One refused dial also ended the feed. Dials now repeat
+until 5 s have passed without progress, and for as long as the subscriber reaches no relay of the route either.
 
-**Cost.** One dial of a relay that has stopped. It is repeated only after it has advanced the head, and a frozen relay delays a gap by up to 10 s.
+**Cost.** A relay that has stopped gets about seven dials, and delays a gap by up to 10 s.
 
 **Test.** `TestDepartedRelayScenarios` in internal/subscribercore, whose vectors the browser subscriber replays.

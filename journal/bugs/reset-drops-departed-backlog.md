@@ -16,7 +16,7 @@ redial by 50 to 100 ms, and `handleFaultLocked` (subscriber/link.go) asks the is
 
 **Fix.** Both subscribers dial a primary that leaves without a link, and a backup whose link failed in a backlog. They take its endpoint from the replaced grant.
 
-**Cost.** One more dial of a primary that has stopped. It ends once the new primary delivers from the head.
+**Cost.** Further dials of a primary that has stopped. They end once the new primary delivers from the head.
 
 **Tests.** `primary_that_leaves_before_its_redial_completes_its_backlog` of `TestDepartedRelayScenarios` in internal/subscribercore, and
 `TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange` in test/datapath.

@@ -2,8 +2,9 @@
 // Core.departed, and neither primary nor backup, until it has completed that feed or fails to advance the head.
 
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { getBackoff } from "../time.js";
 import { ActionKind, type RelayId } from "./event.js";
-import { defaultConnectTimeout, Link } from "./link.js";
+import { defaultConnectTimeout, Link, minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind, type Mode } from "./link_event.js";
 import { acceptEvent } from "./order.js";
 import { closeLink, type LinkedRelay, RelayState } from "./relays.js";
@@ -22,11 +23,16 @@ export function departRelay(core: Core, relay: RelayState): void {
 /** Replaces the relay's link with a feed from the head, which verifies with the current keys. */
 export function redialDepartedRelay(core: Core, relay: RelayState): void {
   if (!core.start.isFixed) return closeDepartedLink(core, relay);
-  const mode: Mode = { start: Start.AFTER, after: core.head };
-  core.departed.set(relay.id, Object.assign(relay, { link: new Link(core.now, core.timing, mode, defaultConnectTimeout) }));
-  relay.mayRedial = relay.hasAdvancedHead = false;
+  relay.mayRedial = relay.mayRepeatTimeout = false;
+  relay.failureCount = 0;
   relay.repair = new RepairState();
   relay.repair.restartTimers(core.now);
+  replaceDepartedLink(core, relay);
+}
+
+function replaceDepartedLink(core: Core, relay: RelayState): void {
+  const mode: Mode = { start: Start.AFTER, after: core.head };
+  core.departed.set(relay.id, Object.assign(relay, { link: new Link(core.now, core.timing, mode, defaultConnectTimeout) }));
   core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
 }
 
@@ -42,6 +48,10 @@ export function closeDepartedLinks(core: Core): void {
 /** Returns the state of a relay that joins the route. */
 export function takeRelay(core: Core, id: RelayId): RelayState {
   const relay = core.departed.get(id);
+  if (relay?.link.isClosed) {
+    closeDepartedLink(core, relay);
+    return new RelayState(id);
+  }
   core.departed.delete(id);
   return relay ?? new RelayState(id);
 }
@@ -51,11 +61,15 @@ export function maintainDeparted(core: Core): void {
   for (const relay of core.departed.values()) {
     const primary = core.relays[0]?.link;
     const isReplaced = primary?.isDelivering && !core.order.hasMissing;
-    const hasTimedOut = !isReplaced && core.pollDeadline(relay.repair.readyAt + repairTimeout);
-    if (hasTimedOut && relay.hasAdvancedHead) {
-      redialDepartedRelay(core, relay);
-      core.pollDeadline(core.now + repairTimeout);
-    } else if (hasTimedOut || isReplaced) closeDepartedLink(core, relay);
+    if (core.relays[0]?.failureCount && !core.hasOpenLink) relay.mayRepeatTimeout = true;
+    const hasTimedOut = core.now >= relay.repair.readyAt + repairTimeout;
+    if (isReplaced || (hasTimedOut && !relay.mayRepeatTimeout)) {
+      closeDepartedLink(core, relay);
+      continue;
+    }
+    if (hasTimedOut) redialDepartedRelay(core, relay);
+    else if (relay.link.isClosed && core.pollDeadline(relay.redialAt)) replaceDepartedLink(core, relay);
+    core.pollDeadline(relay.repair.readyAt + repairTimeout);
   }
 }
 
@@ -64,10 +78,12 @@ export function handleDepartedEvent(core: Core, relay: LinkedRelay, event: LinkE
   relay.link.step(core.now, event); // Its faults do not count, but the relay may join the route again.
   acceptEvent(core, relay, event);
   if (event.kind === LinkEventKind.Closed) {
-    if (relay.mayRedial && !event.isUnassigned) redialDepartedRelay(core, relay);
-    else closeDepartedLink(core, relay);
+    if (event.isUnassigned) return closeDepartedLink(core, relay);
+    if (relay.mayRedial) return redialDepartedRelay(core, relay);
+    // The driver keeps the ended link, which has the relay's endpoint.
+    relay.redialAt = core.now + core.addJitter(getBackoff(minResponseTimeout, relay.failureCount++, repairTimeout / 4));
   } else if (core.head > head) {
-    relay.mayRedial = relay.hasAdvancedHead = true;
+    relay.mayRedial = relay.mayRepeatTimeout = true;
     relay.repair.restartTimers(core.now);
   }
 }

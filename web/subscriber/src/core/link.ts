@@ -44,6 +44,7 @@ export class Link {
   outdated: OutdatedFeed | undefined;
   /** The relay has accepted the subscription. */
   isOpen = false;
+  isClosed = false;
   /** Lasts until the live feed is current again. */
   fault = Fault.None;
   /** The last signed frame arrived within the deadline. */
@@ -171,6 +172,7 @@ export class Link {
   private classifyEvent(now: Time, event: LinkEvent): Fault {
     if (this.isAwaitingPong) this.answeredSilence = now - this.silentSince;
     this.isAwaitingPong = false;
+    this.isClosed ||= event.kind === LinkEventKind.Closed;
     if (event.kind === LinkEventKind.Closed) return this.raiseFault(Fault.Disconnected);
     if (event.kind === LinkEventKind.Invalid) return this.raiseFault(Fault.Invalid);
     if (event.kind === LinkEventKind.Ack) return this.pendingAckCount === 0 ? this.raiseFault(Fault.Invalid) : this.startFeed(now, event);

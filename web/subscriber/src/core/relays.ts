@@ -39,8 +39,8 @@ export class RelayState {
   end = new RelayEnd();
   /** False from the redial of a departed relay until it advances the head. */
   mayRedial = false;
-  /** A departed relay's present link has done so since the departure. */
-  hasAdvancedHead = false;
+  /** A departed relay has done so, or no relay was reachable, during its present timeout. */
+  mayRepeatTimeout = false;
   /** The position at which the backup's link failed in a backlog. */
   detachedHead: Sequence | undefined;
   /** The relay has acknowledged the subscription with no head proof or a restored one, before its start. */
