@@ -132,13 +132,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [A relay that has restarted no longer announces a second run](bugs/restart-hides-second-run.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
-- [A second run stays hidden after the partition if the one substituted relay has stopped](bugs/stopped-relay-hides-second-run.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 
@@ -385,6 +383,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
 - [One TCP reset costs a slow reader the backlog of a relay that has left](bugs/reset-drops-departed-backlog.md)
 - [A publisher's restart soon after a burst makes a relay pay for loss within its 1%](bugs/restart-after-burst-burns-allowed-loss.md)
+- [A relay that has restarted no longer announces a second run](bugs/restart-hides-second-run.md)
 - [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
 - [After one relay's restart, `--latest` starts with an outdated message](bugs/restarted-relay-gives-outdated-latest.md)
 - [The guide's restore as root still locks out the service user](bugs/restore-as-root-locks-out-the-node.md)
@@ -470,6 +469,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`sponsor statement --stream` loses a past period once the name is reused](bugs/statement-loses-reopened-stream.md)
 - [`ledger status` omits a replaced member that still votes](bugs/status-omits-replaced-voter.md)
 - [A finished publisher's last rate shields every dropper on its relays](bugs/stopped-publisher-shields-dropper.md)
+- [A second run stays hidden after the partition if the one substituted relay has stopped](bugs/stopped-relay-hides-second-run.md)
 - [Every URL from `stream url` stops working when the service key is replaced](bugs/stream-url-after-key-change.md)
 - [A subtotal above its section becomes a funded stream](bugs/subtotal-above-its-section.md)
 - [A row of column sums becomes a funded stream](bugs/subtotal-row-becomes-stream.md)

@@ -1331,7 +1331,7 @@ func (x *Probe) GetNonce() []byte {
 }
 
 // ProofExchange reveals the runs that disjoint majorities of two routes have confirmed. A relay sends it to every relay
-// of the current route after it has left the stream, missed a route, or seen the route outgrow an earlier majority.
+// of the current route after each change of the relays, its own departure included, and after a missed route.
 // The peer follows the highest run that is no minority run. It answers with a ProofExchange that has the last frames of
 // its other runs, and Close(COMPLETE).
 type ProofExchange struct {

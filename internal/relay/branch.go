@@ -16,7 +16,7 @@ const maxBranchCount = 16
 type branch struct {
 	header wire.Header
 	proof  wire.HeadProof
-	// announceAt is zero until a ProofExchange. Without a change of the route, no two majorities are disjoint.
+	// announceAt is zero until a ProofExchange or a restart. Without a change of the route, no two majorities are disjoint.
 	announceAt  time.Time
 	isAnnounced bool
 }

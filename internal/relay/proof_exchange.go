@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,25 +23,16 @@ type exchangeState struct {
 	// isRunning is true from a request until every relay of the route has answered.
 	isRunning    bool
 	requestCount uint64
-	// minRelayCount is the route's least size since the last request.
-	minRelayCount int
 }
 
-// reviewRouteChangeLocked requests an exchange unless each earlier majority intersects every majority of the present route, or
-// has a relay that leaves and then starts one itself.
-func (st *stream) reviewRouteChangeLocked(previousVersion uint64) {
-	current, exchange := st.route.Load(), &st.exchange
-	relayCount := protocol.CountRelays(current.StreamRoute)
-	exchange.minRelayCount = min(exchange.minRelayCount, relayCount)
-	mayHaveLeft := !st.unassignedAt.IsZero() || current.GetRouteVersion() != previousVersion && current.GetRouteVersion() != previousVersion+1
-	if mayHaveLeft || (exchange.minRelayCount/2+1)+(relayCount/2+1) <= relayCount {
-		st.requestExchangeLocked()
-	}
+// mayHaveOtherRelays reports whether r, or a route that the relay has missed since previous, has other relays than previous.
+func (r *route) mayHaveOtherRelays(previous *route) bool {
+	return r.GetRouteVersion()-previous.GetRouteVersion() > 1 || !slices.Equal(r.listRelayIDs(), previous.listRelayIDs())
 }
 
 func (st *stream) requestExchangeLocked() {
 	exchange := &st.exchange
-	exchange.requestCount, exchange.minRelayCount = exchange.requestCount+1, protocol.CountRelays(st.route.Load().StreamRoute)
+	exchange.requestCount++
 	if !exchange.isRunning && st.server.config.GetRoute != nil && st.log.GetRun() != (wire.Run{}) {
 		exchange.isRunning = true
 		st.server.startWorker(st.runExchange)

@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -50,6 +51,10 @@ func TestSubscribersLearnOfARunThatAnEarlierRouteAcknowledged(t *testing.T) {
 	for name, changeRoute := range map[string]func(*fixture){
 		"departure":    func(f *fixture) { f.servers[0].SetRoutes(nil); f.advanceClock(time.Minute) },
 		"missed route": func(f *fixture) { f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion += 2 }) },
+		"substitution of a stopped peer": func(f *fixture) {
+			require.NoError(f, f.servers[2].Close())
+			f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion, route.Relays[2].RelayId = route.RouteVersion+1, 4 })
+		},
 		"growth": func(f *fixture) {
 			for count := range 3 {
 				route := f.route.CloneVT()
@@ -111,4 +116,16 @@ func TestForgedOrMinorityProofSupersedesNoRun(t *testing.T) {
 	sender.expectControl(wire.TypeProofExchange, answer)
 	require.Equal(t, [][]byte{wire.NewHeadProof(minority)}, answer.GetHeadProofs())
 	require.EqualValues(t, wire.NewHeadProof(batch), f.readState().GetHeadProof())
+}
+
+func TestRestartedRelayAnnouncesItsBranchesAgain(t *testing.T) {
+	f := newExchangeFixture(t)
+	_, hidden := f.publishRun(1, 0, 1)
+	f.publishRun(0, 1, 2)
+	sender := f.dialAs(0, f.relayKeys[1])
+	sender.sendControl(wire.TypeProofExchange, &apiv1.ProofExchange{StreamId: testStream, HeadProofs: [][]byte{wire.NewHeadProof(hidden)}})
+	sender.expectFrame(wire.TypeProofExchange)
+	f.restartRelayAfter(func(relay.Config) error { return nil })
+	f.updateRoute(func(*apiv1.StreamRoute) {})
+	f.subscribeAt(0, startAfter(0)).skipToBranch(hidden)
 }

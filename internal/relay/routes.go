@@ -181,7 +181,9 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
 	}
 	st.route.Store(updated)
-	st.reviewRouteChangeLocked(current.GetRouteVersion())
+	if updated.mayHaveOtherRelays(current) {
+		st.requestExchangeLocked()
+	}
 	st.unassignedAt, st.isClosed = time.Time{}, false
 	if updated.publisherKey != current.publisherKey {
 		st.replacePublisherKeyLocked()

@@ -132,9 +132,11 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 		st.replacePublisherKeyLocked()
 	}
 	st.isWitness, st.maxRelayCount = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, record.MaxRelayCount
-	for _, proof := range append(record.Branches, record.Proof) {
+	for _, proof := range record.Branches {
 		st.addBranchLocked(proof)
 	}
+	st.scheduleAnnouncementsLocked(now)
+	st.addBranchLocked(record.Proof)
 	st.stored = st.getRunStateLocked()
 	if record.NeedsExchange || assigned.GetRouteVersion() != record.RouteVersion {
 		st.requestExchangeLocked()

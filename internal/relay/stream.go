@@ -91,7 +91,6 @@ func newStream(server *Server, assigned *route) *stream {
 	}
 	st.follower.peerIndex = rand.IntN(math.MaxInt32)
 	st.route.Store(assigned)
-	st.exchange.minRelayCount = protocol.CountRelays(assigned.StreamRoute)
 	return st
 }
 

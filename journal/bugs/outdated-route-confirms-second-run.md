@@ -24,15 +24,14 @@ the new route what the old one had confirmed.
 | Keep the minority ID until half of the previous route has answered | The same: after such a crash every new subscription would begin with a gap, in all later runs too. With any time limit, a longer partition is silent again. |
 | After the partition, a relay shows the standby the hidden messages, and it starts an uncertain run | It helps only while that relay is on the route, and the ledger replaces all absent relays together. |
 | The superseded publisher does so, through a new field at the relays | It needs both publishers to outlast the partition. |
-| Every relay asks every peer after each move | Up to 870 dials for one move. |
 | The exchange only informs subscribers, and supersedes no run | The lower run stays confirmed, and a later subscriber of the higher one misses it. |
 
-**Fix.** Whatever a relay has acknowledged is shown to the current route. Two disjoint majorities need a relay that left, or a route that grew. Such a
-relay, and one that missed a route, exchanges the signed last frames of its runs with every current relay, until all have answered, also across a restart.
+**Fix.** Whatever a relay has acknowledged is shown to the current route. After a change of the relays, [each of them](stopped-relay-hides-second-run.md)
+exchanges the signed last frames of its runs with every current relay, until all have answered, also across a restart.
 They follow the highest run, and pass the other frames to their subscribers. Both subscribers report a frame whose head they passed without a delivery
 or a gap, and repair up to one that is ahead. No publisher takes part. [Before the exchange](lasting-partition-hides-second-run.md) nobody can report the loss.
 
-**Cost.** A relay that leaves a stream makes one ledger query and dials each of its relays, at most eight a second. It retries one that is down or of the
+**Cost.** After a move each relay dials every other, at most eight a second, and one that has left makes a ledger query. It retries one that is down or of the
 second release every 47 s with the default epoch. A later run of the old side now supersedes the standby even if all its relays have left. A subscriber can get a possible gap for
 messages that were never confirmed.
 

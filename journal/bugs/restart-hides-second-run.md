@@ -1,6 +1,6 @@
 # A relay that has restarted no longer announces a second run
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the delivery.
 
@@ -14,6 +14,8 @@ Without the restarts it reports the gap. So it did when only its primary restart
 **Cause.** The run file stores the branches, but not that they were announced. `restoreStreamLocked` (internal/relay/run_file.go) adds them with a zero `announceAt`, and
 requests an exchange only if one was unfinished or the route has changed. `queueBranchProofs` therefore sends none until the next move.
 
-**Not fixed.** Nothing was tried.
+**Fix.** A restarted relay announces every stored branch.
 
-**Test.** test/reproductions/clients/restart-hides-second-run.sh.
+**Cost.** That includes a superseded run without a move, so a subscription that began while it was still publishing can get a possible gap.
+
+**Test.** `TestRestartedRelayAnnouncesItsBranchesAgain` in internal/relay.

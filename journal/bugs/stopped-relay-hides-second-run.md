@@ -1,6 +1,6 @@
 # A second run stays hidden after the partition if the one substituted relay has stopped
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the delivery.
 
@@ -15,6 +15,9 @@ publisher then gets a line confirmed. The substituted relay stops, and the parti
 a substitution. The relays that stay record the branch, but only an exchange sets its `announceAt`. So one relay that is down or lies hides the run, although two honest
 ones have its proof. Maintenance raises the version by 2, so every relay exchanges then; the reproduction of the earlier fix used maintenance.
 
-**Not fixed.** Nothing was tried.
+**Fix.** Every relay exchanges after every change of the relays, so none depends on another. Asking only the relays that joined would depend on those.
 
-**Test.** test/reproductions/clients/stopped-relay-hides-second-run.sh.
+**Cost.** A move of a stream with n relays takes about n² dials instead of n. A relay still makes at most eight a second. In a simulated partition with 30 relays, each
+used 0.027 cores instead of 0.013; those were single runs, of builds with other changes too, on a busy machine.
+
+**Test.** The case `substitution of a stopped peer` of `TestSubscribersLearnOfARunThatAnEarlierRouteAcknowledged` in internal/relay.
