@@ -67,3 +67,22 @@ test("the delays that a browser adds to each handshake with a relay overlap, onc
   others.forEach(openHandshake);
   assert.deepEqual([...pending], [last]);
 });
+
+test("after a failure the newest handshake with a URL that has not failed is next", () => {
+  const queue = new HandshakeQueue(() => new Promise(() => {}));
+  const startedIndices: number[] = [];
+  const handshakes = ["dead", "healthy", "healthy", "healthy", "dead"].map((url, index) => ({ url, startHandshake: () => void startedIndices.push(index), abortHandshake() {} }));
+  handshakes.forEach((handshake) => queue.addHandshake(handshake));
+  for (const index of startedIndices) queue.removeHandshake(handshakes[index]!, handshakes[index]!.url === "healthy");
+  assert.deepEqual(startedIndices, [0, 3, 1, 2, 4]);
+});
+
+test("after a refusal that the browser has delayed, all handshakes with the next URL start together", async () => {
+  const queue = new HandshakeQueue(() => new Promise(() => {}));
+  const startedUrls: string[] = [];
+  const handshakes = ["dead", "healthy", "healthy"].map((url) => ({ url, startHandshake: () => void startedUrls.push(url), abortHandshake() {} }));
+  handshakes.forEach((handshake) => queue.addHandshake(handshake));
+  await sleep(1100);
+  queue.removeHandshake(handshakes[0]!, false, true);
+  assert.deepEqual(startedUrls, ["dead", "healthy", "healthy"]);
+});

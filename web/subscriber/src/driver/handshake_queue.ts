@@ -3,6 +3,8 @@ import { type Duration, getBackoff, second, type Time } from "../time.js";
 import { getTime, Timer } from "./clock.js";
 
 const maxTurnDuration = 5 * second;
+/** Chromium's greatest delay of a handshake is random, from this to maxTurnDuration. */
+const minThrottledDuration = second;
 /** A probe may take one round trip on an open connection. A handshake takes one each for DNS, TCP, TLS and the upgrade. */
 const handshakeToProbeRatio = 4;
 
@@ -45,10 +47,17 @@ interface Turn {
 export class HandshakeQueue {
   private turn: Turn | undefined;
   private readonly waiting = new Set<Handshake>();
-  /** Counts the aborted handshakes of each URL since it last answered. */
+  /** Counts the aborted or failed turns of each URL since it last answered. */
   private readonly abortCounts = new Map<string, number>();
   /** Counts the aborts since any handshake succeeded. Each doubles a turn, because a proxy may answer probes itself. */
   private consecutiveAbortCount = 0;
+  /**
+   * True from a failed turn to the next success. The newest handshake then goes first, because the oldest has too little of
+   * its link's timeout left for a browser's delay.
+   */
+  private hasFailed = false;
+  /** The last turn that was accepted or refused took minThrottledDuration. An early abort would only repeat that delay. */
+  private isThrottled = false;
   private readonly timer = new Timer(() => this.advanceQueue());
 
   constructor(private readonly sendProbe = sendHttpProbe) {}
@@ -58,27 +67,35 @@ export class HandshakeQueue {
     this.advanceQueue();
   }
 
-  removeHandshake(handshake: Handshake, hasOpened: boolean): void {
+  removeHandshake(handshake: Handshake, hasOpened: boolean, isRefused = false): void {
     this.waiting.delete(handshake);
     if (hasOpened) {
       this.abortCounts.delete(handshake.url);
       this.consecutiveAbortCount = 0;
+      this.hasFailed = false;
     }
     const { turn } = this;
     if (turn?.handshakes.delete(handshake) && turn.handshakes.size === 0) {
       this.endTurn();
-      if (hasOpened && getTime() >= turn.startedAt + minResponseTimeout) this.startConcurrentTurn(turn.url);
+      if (hasOpened || isRefused) this.isThrottled = getTime() >= turn.startedAt + minThrottledDuration;
+      if (!hasOpened) this.recordFailure(turn);
+      else if (getTime() >= turn.startedAt + minResponseTimeout) this.startConcurrentTurn(turn.url);
     }
     this.advanceQueue();
   }
 
   /**
-   * Follows a slow success. After many failures Chromium delays each handshake by up to maxTurnDuration, and only the
+   * After many failures Chromium delays each handshake by up to maxTurnDuration, and only the
    * delays of concurrent ones overlap. Many pending handshakes cause that delay too, so other turns have one.
    */
   private startConcurrentTurn(url: string): void {
     const handshakes = [...this.waiting].filter((handshake) => handshake.url === url);
     if (handshakes.length > 0) this.startTurn(url, handshakes, maxTurnDuration);
+  }
+
+  private recordFailure(turn: Turn): void {
+    this.abortCounts.set(turn.url, this.getAbortCount(turn) + 1);
+    this.hasFailed = true;
   }
 
   private getAbortCount({ url }: Handshake | Turn): number {
@@ -88,10 +105,11 @@ export class HandshakeQueue {
   /** Aborts a handshake only for one whose probe shows that the path does not explain the delay. */
   private advanceQueue(): void {
     const { turn } = this;
-    const candidates = [...this.waiting].filter(({ url }) => url !== turn?.url).sort((left, right) => this.getAbortCount(left) - this.getAbortCount(right));
+    const waiting = this.hasFailed ? [...this.waiting].reverse() : [...this.waiting];
+    const candidates = waiting.filter(({ url }) => url !== turn?.url).sort((left, right) => this.getAbortCount(left) - this.getAbortCount(right));
     this.timer.cancel();
     if (!candidates[0]) return;
-    if (!turn) return this.startTurn(candidates[0].url, [candidates[0]]);
+    if (!turn) return this.startNextTurn(candidates[0]);
     if (getTime() < turn.startedAt + turn.minDuration) return this.timer.schedule(turn.startedAt + turn.minDuration);
     for (const { url } of candidates) this.startProbe(turn, url);
     const next = candidates.find(({ url }) => turn.probeDurations.get(url) !== undefined);
@@ -103,10 +121,15 @@ export class HandshakeQueue {
       handshake.abortHandshake();
       this.waiting.add(handshake);
     }
-    this.abortCounts.set(turn.url, this.getAbortCount(turn) + 1);
+    this.recordFailure(turn);
     this.consecutiveAbortCount++;
     this.endTurn();
-    this.startTurn(next.url, [next]);
+    this.startNextTurn(next);
+  }
+
+  private startNextTurn(handshake: Handshake): void {
+    if (this.isThrottled) this.startConcurrentTurn(handshake.url);
+    else this.startTurn(handshake.url, [handshake]);
   }
 
   private startTurn(url: string, handshakes: Handshake[], minDuration = minResponseTimeout): void {

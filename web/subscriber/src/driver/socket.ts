@@ -35,7 +35,10 @@ export class Socket implements Handshake {
     }
     socket.binaryType = "arraybuffer";
     socket.onopen = () => this.handshakes.removeHandshake(this, true);
-    socket.onclose = () => this.close();
+    socket.onclose = () => {
+      this.handshakes.removeHandshake(this, false, true);
+      this.close();
+    };
     socket.onmessage = ({ data }: MessageEvent<ArrayBuffer | string>) => {
       const size = messageOverhead + (typeof data === "string" ? data.length : data.byteLength);
       this.messages.push({ data, size });
