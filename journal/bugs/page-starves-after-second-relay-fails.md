@@ -15,4 +15,14 @@ page whose two faults were 2 s apart. Five of the seven pages shared one overloa
 (web/subscriber/src/driver/handshake_queue.ts), and the wait in it counts toward a link's connect timeout. A handshake with a healthy relay is therefore closed
 before its delay ends. Handshakes overlap only after one has succeeded.
 
-**Test.** None yet. One run with a single page of 30 subscriptions and no added delay resumed within 4 s.
+**Partial fix.** After a failure the queue takes the newest handshake with the URL that has failed least. That alone left stalls of 29 and 34 s, because
+each turn was aborted before the browser's delay had passed. So once a handshake has taken a second to be accepted or refused, each turn starts all that wait for its URL, and
+is not aborted for 5 s. In one run at a load average over 100, every subscription of three pages then resumed, within 7, 7 and 12 s. A page without either change
+had one that stalled for 55 s. web/subscriber/test/handshake_queue.test.ts tests both rules.
+
+**Cost.** On a path whose handshakes take a second, a frozen relay holds up the others behind its proxy for 5 s.
+
+**What remains.** The failover still takes several of Chromium's delays of 1 to 5 s, and not a second. A page would have to avoid the failed
+handshakes, as by redialing a dead relay only after it has answered an HTTP request. A `no-cors` request cannot tell that answer from a proxy's error page. Not tried.
+
+**Test.** None for what remains. One run with a single page of 30 subscriptions and no added delay resumed within 4 s.
