@@ -121,12 +121,14 @@ type Publisher struct {
 	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
 	hasCachedNames atomic.Bool
 
-	// mutex guards the next eight fields. It is acquired before any stream's mutex, which is before any link's.
+	// mutex guards the next nine fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
 	links   map[linkKey]*link
 	// scopes holds the stream that each ID first named, and keeps it after the stream is removed.
 	scopes map[StreamID]protocol.StreamScope
+	// requestTimes holds when each stream was first asked for. A stream that returns must not yield to its own earlier run.
+	requestTimes map[StreamID]time.Time
 	// successors maps the ID that cached routes gave a name to the stream that had the name by then.
 	successors map[StreamID]StreamID
 	// removedStreams holds those whose service reportService has not read since their removal.
@@ -172,7 +174,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		config: config, certificate: certificate, state: state, budget: publishercore.NewBudget(config.BufferSize),
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
-		successors: map[StreamID]StreamID{}, openedAt: time.Now(),
+		successors: map[StreamID]StreamID{}, requestTimes: map[StreamID]time.Time{}, openedAt: time.Now(),
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
 		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
 		view: view.New(view.Config{

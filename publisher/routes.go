@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -129,8 +130,8 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 			p.config.Logger.Error("a restored ledger reuses a stream ID; restart the publisher to publish the new stream", "stream_id", id, "stream", route.GetName())
 			p.removeStreamLocked(id)
 		} else if isKnown || len(p.config.StreamNames) == 0 || selected[route.GetName()] {
-			p.scopes[id] = scope
-			p.applyRouteLocked(id, route, requestedAt)
+			p.scopes[id], p.requestTimes[id] = scope, cmp.Or(p.requestTimes[id], requestedAt)
+			p.applyRouteLocked(id, route, p.requestTimes[id])
 		}
 	}
 	p.closeUnusedLinksLocked()

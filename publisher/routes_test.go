@@ -60,3 +60,18 @@ func TestNewStreamOfAPublisherOfAllStreamsIsDatedByOpen(t *testing.T) {
 	require.ErrorIs(t, n.publishConfirmed(earlier, "c"), publisher.ErrSuperseded)
 	require.NoError(t, n.publishConfirmed(standby, "d"))
 }
+
+func TestStreamThatReturnsToItsKeyKeepsItsStartTime(t *testing.T) {
+	n := startNetwork(t)
+	opened := n.openPublisher()
+	time.Sleep(publishercore.ProgressTimeout + time.Second) // Closer start times are unordered.
+	n.recreateStream()
+	n.ledger.WaitUntil("FindStream selects the new stream", func() bool {
+		id, err := opened.FindStream(streamName)
+		return err == nil && id == n.stream
+	})
+	require.NoError(t, n.publishConfirmed(opened, "a"))
+	opened.RemoveStream(n.stream)
+	opened.ApplyRoute(n.route)
+	require.NoError(t, n.publishConfirmed(opened, "b"))
+}

@@ -10,3 +10,15 @@ Status: not reproduced
 100 s, and meanwhile two partitions and two outages of 30% and 50% of a site's relays. All 770,865 owed messages arrived, and the p99 stall after
 a kill was 0.3 s. The original size was not run again. The simulator counts a message as missing if it is late at a subscription's end, so the
 likely cause is [overload](goodput-falls-under-overload.md).
+
+**Second attempt.** 30 relays, 20 streams, 300 subscribers, `T` = 40 s, the same crowd for 80 s, a partition of 100 s, and an outage of 30% of the minority's relays.
+Each row is one run on a busy machine, and none missed a message.
+
+| build | partition | delivery p99 | p99 stall after a kill |
+|---|---|---|---|
+| Second release | one-way | 71 s | 88 s |
+| With the [fix for one-way partitions](one-way-partition-stalls-minority.md) | one-way | 1.4 s | 52 s |
+| The same | two-way | 0.1 s | 1.6 s |
+
+So a long stall needs no large network, only a one-way partition. The remaining one was not traced. It may be that of subscribers who reach no
+relay with their publisher, and whom the simulator's one-way connections fed until then.

@@ -21,10 +21,13 @@ So until a packet of X arrives, a message is confirmed that the subscriber neith
 |---|---|
 | Every host that had the message lies, never returns, or has crashed and lost it | The second history. |
 | The hidden run's last frame is dated before the subscription, through the error of a clock | A run that ended before the subscription. |
-| The publisher key has been replaced | A forgery by that key's thief, which could give every later subscription a gap. |
+| The publisher key was replaced before the subscription | A forgery by that key's thief, which could give every later subscription a gap. |
 
 **Not covered by that argument.**
 
+- Only live feeds carry the proof. A primary that omits it and delivers everything else hides the run from a subscriber without a live backup.
+  The subscriber would have to poll the other relays, or a running publisher start an uncertain run. Neither was tried.
+- A proof under a replaced key is ignored by a subscription that began before the replacement too.
 - Only relays carry the proof. If each of the old majority crashes during the run, and hears of the move before it hears the publisher again, only the
   publisher still has it. A clean stop keeps it.
 - A relay keeps the proofs of 16 runs. Whoever replays 16 later ones displaces it.

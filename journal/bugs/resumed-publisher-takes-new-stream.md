@@ -16,6 +16,9 @@ The publisher that learns last therefore counts as the one that started last.
 
 **Fix.** Every stream is dated by `Open`, unless `FindStream` selects it later.
 
+**Failed attempt.** The first fix also dated a stream by `Open` when it returned to the key. One that `FindStream` had selected later then yielded to its own run,
+as an independent test of the delivery noticed. A stream now keeps its first date (`TestStreamThatReturnsToItsKeyKeepsItsStartTime`).
+
 **Cost.** None. If both publishers claim a new stream at once, and the earlier one opened over 68 minutes before, either may still win.
 
 **Test.** `TestNewStreamOfAPublisherOfAllStreamsIsDatedByOpen` in publisher.
