@@ -108,6 +108,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 
 ### Open
 
+- [An added issuer doubles a stream's audience for three epochs, so a dropper keeps half of its pay](bugs/added-issuer-dilutes-receipts.md)
 - [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
