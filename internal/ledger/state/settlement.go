@@ -97,7 +97,9 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 			r.RoundingLoss = builder.roundingLosses[r.Record.Id]
 		}
 		s.payRelay(r, amount)
-		if undecidedMs := s.sumUndecidedMs(r); amount > 0 || r.UnpaidMs+r.CarriedUnpaidMs+undecidedMs > 0 && r.Record.Status != statusEjected {
+		undecidedMs := s.sumUndecidedMs(r)
+		hasShortfall := r.UnpaidMs+r.CarriedUnpaidMs > 0 || undecidedMs > 0 && len(r.assignments) > 0
+		if amount > 0 || hasShortfall && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
 			settlement.Payments = append(settlement.Payments, &apiv1.Payment{
 				RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0,
