@@ -145,6 +145,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [An import accepts a split number if another row has a trailing comma](bugs/trailing-comma-hides-split-number.md)
+- [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
 
 ### Not reproduced
 
