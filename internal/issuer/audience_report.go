@@ -1,7 +1,6 @@
 package issuer
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,11 +21,12 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 	i.readTraffic(ctx, &reader)
 	confirmedTick := -traffic.ConfirmationTicks
 	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
-		if i.readTraffic(ctx, &reader); time.Now().After(reader.inheritUntil) {
+		isRead := i.readTraffic(ctx, &reader)
+		if time.Now().After(reader.inheritUntil) {
 			i.audiences.clearInherited()
 		}
 		isConfirmationDue := tick-confirmedTick >= traffic.ConfirmationTicks
-		if reader.applied != nil && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
+		if isRead && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
 			confirmedTick = tick
 		}
 	}
@@ -40,19 +40,25 @@ type trafficReader struct {
 	inheritUntil time.Time
 }
 
-func (i *Issuer) readTraffic(ctx context.Context, reader *trafficReader) {
+// readTraffic reports whether the figures of reader are from after the last change of the number of issuers.
+func (i *Issuer) readTraffic(ctx context.Context, reader *trafficReader) bool {
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
 	// A sentinel reads at least every ReadTicks+1 ticks.
-	list, err := i.config.View.ListOwnStreams(ctx, (traffic.ReadTicks+1)*traffic.GetTickInterval(i.epochLength))
-	if err != nil {
-		i.config.Logger.Debug("cannot read the reported traffic; a later tick retries", "error", err)
+	routes, maxAge := i.getRoutes(), (traffic.ReadTicks+1)*traffic.GetTickInterval(i.epochLength)
+	if len(routes.getIssuerAddresses()) != reader.issuerCount {
+		maxAge = 0
 	}
-	reader.applyTraffic(cmp.Or(list, reader.applied), i.getRoutes(), i.audiences)
+	if list, err := i.config.View.ListOwnStreams(ctx, maxAge); err != nil {
+		i.config.Logger.Debug("cannot read the reported traffic; a later tick retries", "error", err)
+	} else {
+		reader.applyTraffic(list, routes, i.audiences)
+	}
+	return reader.applied != nil && len(routes.getIssuerAddresses()) == reader.issuerCount
 }
 
-// applyTraffic lets table inherit its own reported subscribers at the first list. A new number of issuers gives streams
-// another home, which inherits all of their subscribers.
+// applyTraffic lets table inherit its own reported subscribers at the first list, and after a change of the number of
+// issuers, at which the ledger gives it those of the removed ones.
 func (r *trafficReader) applyTraffic(list *view.StreamList, routes *routeTable, table *audienceTable) {
 	issuerCount, isFirst := len(routes.getIssuerAddresses()), r.applied == nil
 	haveHomesChanged := !isFirst && issuerCount != r.issuerCount
@@ -67,10 +73,7 @@ func (r *trafficReader) applyTraffic(list *view.StreamList, routes *routeTable, 
 	for _, stream := range list.Streams {
 		id := protocol.StreamID(stream.GetId())
 		reported[id] = routes.getReportedTraffic(stream)
-		switch {
-		case haveHomesChanged && routes.isHome(id):
-			inherited = append(inherited, inheritedAudience{routes.Routes[id], stream.GetSubscriberCounts()})
-		case isFirst && routes.reportsAudience(id) && time.Now().Before(r.inheritUntil):
+		if (isFirst || haveHomesChanged) && routes.reportsAudience(id) && time.Now().Before(r.inheritUntil) {
 			inherited = append(inherited, inheritedAudience{routes.Routes[id], reported[id].subscriberCounts})
 		}
 	}

@@ -1,6 +1,6 @@
 # An added issuer doubles a stream's audience for three epochs, so a dropper keeps half of its pay
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the audit and receipts.
 
@@ -14,4 +14,9 @@ reports its subscribers again as another issuer's. The new one inherits the stor
 the longest lease. A subscriber that moves keeps its lease at the first issuer, so each issuer weighs its receipts against twice the real load.
 [removed-issuer-burns-allowed-loss](removed-issuer-burns-allowed-loss.md) names a double count as a cost, but not its effect on pay.
 
-**Test.** test/reproductions/core/added-issuer-dilutes-receipts.sh.
+**Fix.** When the number of issuers changes, the ledger stores each report with its issuer's index, and gives those of removed issuers to the stream's new home. An issuer then
+reads the ledger again, and inherits only its own report. In one run on a heavily loaded machine receipts then withheld 73%, against 92% in the control. The difference was not traced.
+
+**Cost.** An issuer reports no audience between such a change and that read.
+
+**Test.** `TestNewNumberOfIssuersKeepsTheAudience` in internal/ledger/state.

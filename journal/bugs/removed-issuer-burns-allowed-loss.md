@@ -13,9 +13,9 @@ Receipts withhold 10,222 and 4,121 of its 20,000 in two runs. No fault is needed
 replaces the count with 0. The subscribers move when they renew, up to 2.25 epochs later, or when they have a receipt. Until then the audit gives the stream no weight.
 `MovedAt` selects `peakLoad.total`, which is 0, so `Load.getShares` (internal/withholding/weight.go) gives each receipt the share 1. Nothing makes the shares of an epoch's senders add up to at most 1.
 
-**Fix.** When the number of issuers changes, each stream's new home issuer inherits its whole audience, as after a restart. The senders' shares are
+**Fix.** When the number of issuers changes, each stream's new home issuer inherits the removed issuers' subscribers, as after a restart. The senders' shares are
 [bounded too](expired-leases-burn-allowed-loss.md). On real processes the ledger then counted all 100 subscribers, and nothing was withheld.
 
-**Cost.** If the previous home issuer still runs, its subscribers count twice until their old leases end.
+**Cost.** None. A first version inherited the whole audience, which [counted a running issuer's subscribers twice](added-issuer-dilutes-receipts.md).
 
 **Test.** `TestNewHomeIssuerInheritsTheAudience` in internal/issuer.

@@ -37,6 +37,38 @@ func (s *State) splitAudience(record *apiv1.Stream) (home *apiv1.IssuerAudience,
 	return protocol.SplitAudience(record, record.Id%uint32(max(1, issuerCount)))
 }
 
+// reassignAudiences precedes a change to issuerCount issuers, and changes no sum. A report stays with its issuer, or goes
+// to the stream's new home if that issuer is removed.
+func (s *State) reassignAudiences(owner *sponsor, issuerCount uint32) {
+	if !s.rules.sumsIssuerAudiences || issuerCount == 0 || int(issuerCount) == len(owner.Services.GetIssuerAddresses()) {
+		return
+	}
+	for _, id := range owner.streamIDs {
+		record := lookUp(s.streams, id).Record
+		if len(record.SubscriberCounts) == 0 {
+			continue
+		}
+		previousHome, others := s.splitAudience(record)
+		var home *apiv1.IssuerAudience
+		record.IssuerAudiences = nil
+		for _, report := range append(others, previousHome.CloneVT()) {
+			switch {
+			case len(report.SubscriberCounts) == 0:
+			case report.IssuerIndex < issuerCount && report.IssuerIndex != record.Id%issuerCount:
+				record.IssuerAudiences = append(record.IssuerAudiences, report)
+			case home == nil:
+				home = report
+			default:
+				home = mergeAudiences(home, report, addCounts)
+			}
+		}
+		if home != nil {
+			home.IssuerIndex, home.WebsocketPercent = record.Id%issuerCount, record.WebsocketPercent
+			record.IssuerAudiences = append(record.IssuerAudiences, home)
+		}
+	}
+}
+
 // getAudienceTimeMs returns when the issuer of report last sent or confirmed it.
 func (s *State) getAudienceTimeMs(record *apiv1.Stream, report *apiv1.IssuerAudience) int64 {
 	if heartbeatsMs := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; report.IssuerIndex < uint32(len(heartbeatsMs)) {

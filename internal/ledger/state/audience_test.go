@@ -83,6 +83,22 @@ func TestAnotherIssuerConfirmsTheAudienceOfAStoppedHomeIssuer(t *testing.T) {
 	require.Equal(t, []uint32{10, 10}, network.GetStream(1).SubscriberCounts, "the home issuer's leases have ended")
 }
 
+func TestNewNumberOfIssuersKeepsTheAudience(t *testing.T) {
+	network := launchWithThreeIssuers(statetest.NewNetworkWithRules(t, epochLength, 3))
+	registerIssuers := func(addresses ...string) (home *apiv1.IssuerAudience) {
+		network.MustSubmit(sponsor, &apiv1.SponsorServices{ServiceKey: service.Public().Bytes(), IssuerAddresses: addresses})
+		home, _ = protocol.SplitAudience(network.GetStream(1), uint32(1%len(addresses)))
+		return home
+	}
+	reportIssuerAudience(network, 1, 25, 0)
+	reportIssuerAudience(network, 0, 10, 0)
+	require.Equal(t, []uint32{35, 35}, registerIssuers("a.invalid:1").SubscriberCounts)
+	advanceWithHeartbeats(network, 0)
+	require.Empty(t, registerIssuers("a.invalid:1", "b.invalid:1").SubscriberCounts, "issuer 0 still has the subscribers")
+	reportIssuerAudience(network, 1, 1, 0)
+	require.Equal(t, []uint32{36, 36}, network.GetStream(1).SubscriberCounts)
+}
+
 func TestRules2KeepOnlyTheLastAudienceReport(t *testing.T) {
 	network := launchWithThreeIssuers(statetest.NewNetworkWithRules(t, epochLength, 2))
 	reportIssuerAudience(network, 1, 25, 0)

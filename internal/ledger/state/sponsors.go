@@ -89,6 +89,7 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 	}
 	deliveries := owner.deliveriesPerEpoch
 	s.addDeliveries(owner, -deliveries)
+	s.reassignAudiences(owner, uint32(len(services.GetIssuerAddresses())))
 	owner.Services = services.CloneVT()
 	s.addDeliveries(owner, deliveries)
 	s.indexSponsorKeys(owner)
