@@ -31,6 +31,8 @@ type fakeNode struct {
 	submit func(context.Context, *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error)
 	watch  func(context.Context, *apiv1.WatchRequest, *connect.ServerStream[apiv1.WatchUpdate]) error
 	export func(*connect.ServerStream[apiv1.FileChunk]) error
+	// getNetwork may be nil.
+	getNetwork func(context.Context) error
 	// hasNoMethods makes the node answer as an earlier release does to a method that it lacks.
 	hasNoMethods bool
 	isSilent     bool
@@ -42,6 +44,13 @@ func (n fakeNode) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*ap
 
 func (n fakeNode) Watch(ctx context.Context, request *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
 	return n.watch(ctx, request, stream)
+}
+
+func (n fakeNode) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.Network, error) {
+	if n.getNetwork == nil {
+		return n.UnimplementedLedgerServiceHandler.GetNetwork(ctx, request)
+	}
+	return new(apiv1.Network), n.getNetwork(ctx)
 }
 
 func (n fakeNode) Export(_ context.Context, _ *apiv1.ExportRequest, stream *connect.ServerStream[apiv1.FileChunk]) error {

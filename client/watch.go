@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,7 @@ func (c *Client) getWatchTimeout() time.Duration {
 // resumes from the last update, so the state never moves backward.
 func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle func(*apiv1.WatchUpdate) error) error {
 	request = request.CloneVT()
+	var abandonedCount atomic.Int32 // Since the last message.
 	return c.retry(ctx, func(current *attempt) error {
 		var update *apiv1.WatchUpdate
 		isEstablished := false
@@ -35,7 +37,11 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 		probeContext, stopProbe := context.WithCancel(ctx)
 		defer stopProbe()
 		go func(watched *nodeConnection) {
+			if int(abandonedCount.Load()) >= len(c.nodes.listNodes())/2 {
+				return // If a majority seems silent, the cause is the client's own link.
+			}
 			if responder := c.findResponsiveNode(probeContext, watched); responder != nil {
+				abandonedCount.Add(1)
 				c.nodes.failOver(watched)
 				c.nodes.prefer(ReplicaID(responder.member.Id))
 				cancel(errStreamSilent)
@@ -43,6 +49,7 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 		}(current.node)
 		return receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
 			stopProbe()
+			abandonedCount.Store(0)
 			if update == nil {
 				update = part
 			} else {

@@ -145,7 +145,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [An import accepts a split number if another row has a trailing comma](bugs/trailing-comma-hides-split-number.md)
-- [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
 
 ### Not reproduced
 
@@ -513,4 +512,5 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`stream update` skips a named stream that is closed, and exits with 0](bugs/update-skips-closed-stream.md)
 - [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
 - [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
+- [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
 - [One wrong clock blocks transactions while one of three nodes is down](bugs/wrong-clock-blocks-transactions.md)

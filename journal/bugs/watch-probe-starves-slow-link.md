@@ -1,6 +1,6 @@
 # A daemon behind a slow link never gets its view of the ledger
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and the commands.
 
@@ -10,4 +10,9 @@ The second release needs 7 s and 1 s. With only one node reachable, the first ca
 **Cause.** By reading: `findResponsiveNode` (client/watch_probe.go) queries the watched node on the watch's connection, so the answer waits behind the view. Another node answers first, and the
 watch starts again there, where the same happens. That needs only a first part that takes over half a heartbeat interval, 0.5 to 2.5 s. A part can have 512 KiB, and the probe's delay never grows.
 
-**Test.** test/reproductions/tools/watch-probe-starves-slow-link.sh.
+**Fix.** Between two messages, the probe makes a watch leave at most a minority of the nodes. If more seem silent, the client's own link is the cause. The daemon was then ready
+after 12 s at 128 kbit/s. One run without the fix succeeded by chance, after 24 s.
+
+**Cost.** A slow link still loses that many first parts. After them, only the attempt's timeout ends a silence.
+
+**Test.** `TestWatchStartsOnALinkWhereItsViewDelaysTheProbe` in client.
