@@ -114,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
+- [A relay that died in a ledger outage delays the refund of a stream that is closed later](bugs/closed-stream-refund-waits-for-dead-relay.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
@@ -122,6 +123,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A sorted list repeats a stream that leaves its filter for one page](bugs/filtered-list-repeats-stream.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
+- [A reboot during a ledger outage costs a relay more than its downtime](bugs/half-open-link-is-unpaid.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
@@ -132,6 +134,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice](bugs/partly-expired-leases-double-loss.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
+- [A publisher's pause during a ledger outage pays a relay that was down](bugs/paused-publisher-pays-dead-relay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [A repeated `stream close` of a decomposed name closes another stream](bugs/repeated-close-takes-normalized-name.md)
@@ -139,6 +142,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A node that returns to the second release exits if its last snapshot came from a peer](bugs/rollback-opens-transferred-snapshot.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
+- [A relay that restarts twice around a late round is unpaid for the time between](bugs/second-restart-forgets-return.md)
 - [A relay that restarts twice in a late round is unpaid for longer than it was down](bugs/second-restart-postpones-return.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)

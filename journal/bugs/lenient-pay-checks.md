@@ -131,3 +131,11 @@ Neither excuse needs a ledger fault. `postponeReturn` now excuses no time in a r
 In one run each, `TestStateAgainstModel` of commit 8298fdf failed with doubled pay for undecided time, and passed with halved pay. It bounds that pay from below only in histories without absences.
 Those histories rarely had a late round across an epoch's end. With an action for that, the halving fails 19 of 20 runs. The action also showed two errors of the model
 with a short deposit, both corrected: a slashed relay's share of carried time stays in the deposit, and carried time is not covered first within joined epochs. 90,000 histories then passed.
+
+**Independent check of commit dafae9c.** Both of its changes to checks are more lenient than their promises.
+
+- `unobserved_time`, with `T` = 10 s and a grace of 6 s, passes four planted charges that it used to report. One pays a relay 16 s of carried service for time in which it was stopped, and one does so nine epochs later.
+  Two pay 6 s to another relay than the one that stayed down, which had no position on the stream. `sumMaxExcusedTime` depends on neither the stream, the paid relay, the time that it ran, nor the expiry after three epochs.
+  Before that commit too, a stopped relay's time could be paid as carried service in the epoch of its return. No check requires a closed stream's refund.
+- `TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode` fails without the probe, but passes if the probe takes 30 s instead of 0.5 s. The tests of internal/view also pass without the early end of
+  `proveLag`'s query, and without the immediate keepalive after an update.
