@@ -70,8 +70,7 @@ func (a *Applier) StartLocalSnapshot() bool {
 	if !a.isSnapshotDue {
 		return false
 	}
-	requirements := a.machine.GetRequirements()
-	a.isSnapshotDue = requirements.SnapshotVersion > requirements.MachineVersion
+	a.isSnapshotDue = a.machine.GetRequirements().PreventsRollback()
 	return !a.isSnapshotDue
 }
 

@@ -2,13 +2,16 @@ package replica_test
 
 import (
 	"io"
+	"log/slog"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -54,9 +57,7 @@ func TestTransferWaitsForAStateThatThePeerCanRestore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startVersion2Cluster(t)
-			c.cutPower(3)
-			c.disks[3] = nil
-			c.proposeDeferrals()
+			c.wipeDuringDeferrals()
 			c.startVersion1(3)
 			c.waitUntil("replica 3 follows a leader", func() bool { return c.replicas[3].GetStatus().Leader != 0 })
 			c.proposeDeferrals()
@@ -81,4 +82,39 @@ func TestLocalSnapshotWaitsForAStateThatAnOlderReleaseCanRestore(t *testing.T) {
 	c.startVersion1(3)
 	c.requireApplied(c.propose(1, "later", 1))
 	c.waitUntil("the postponed snapshot is stored", func() bool { return !slices.Equal(previousNames, listFiles()) })
+}
+
+// wipeDuringDeferrals leaves replica 3 stopped and without data, while the state needs version 2.
+func (c *cluster) wipeDuringDeferrals() {
+	c.cutPower(3)
+	c.disks[3] = nil
+	c.proposeDeferrals()
+}
+
+func TestTransferredSnapshotIsReplacedByOneThatAnOlderReleaseCanRestore(t *testing.T) {
+	for name, restarts := range map[string]bool{"while running": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startVersion2Cluster(t)
+			c.wipeDuringDeferrals()
+			c.start(3)
+			c.waitUntil("replica 3 has loaded the snapshot", func() bool { return len(c.machines[3].getCommands()) > 0 })
+			if restarts {
+				c.cutPower(3)
+				c.start(3)
+			}
+			c.requireApplied(c.propose(1, "later", 1))
+			c.waitUntil("the stored snapshot needs version 1 only", func() bool {
+				store, err := storage.Open(c.disks[3].CrashClone(vfs.CrashCloneCfg{}), directory, testNetwork)
+				if !assert.NoError(t, err) {
+					return false
+				}
+				defer store.Close()
+				_, stored, err := replica.LoadState(&listMachine{cluster: c}, store, slog.New(slog.DiscardHandler))
+				return err == nil && stored.Snapshot.Position.Index > 0 && stored.Requirements.SnapshotVersion == 0
+			})
+			c.cutPower(3)
+			c.startVersion1(3)
+			c.requireApplied([]string{"defer"})
+		})
+	}
 }

@@ -107,7 +107,7 @@ func New(config Config, stored StoredState) (*Core, error) {
 			recorded: config.RecordedMembership,
 		},
 		writes:    writeState{hardState: stored.HardState},
-		snapshots: snapshotState{storedIndexes: []uint64{stored.Snapshot.Position.Index}},
+		snapshots: snapshotState{isRequired: stored.Requirements.PreventsRollback(), storedIndexes: []uint64{stored.Snapshot.Position.Index}},
 	}
 	c.startIncarnation(1)
 	c.node, err = raft.NewRawNode(&raft.Config{

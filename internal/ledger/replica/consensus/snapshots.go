@@ -20,13 +20,20 @@ type snapshotState struct {
 	isSaving       bool
 	// isRequired is true from a rise of Requirements.MachineVersion until a snapshot starts. Only a snapshot carries that
 	// version, and without one an older release would replay the log by its own rules instead of refusing the directory.
+	// It is also true after loading a snapshot that prevents a rollback, which the next one replaces.
 	isRequired bool
 	// postponedTransfers holds the MsgSnap of each peer that waits for a state which it can restore.
-	postponedTransfers []*raftpb.Message
+	postponedTransfers []postponedTransfer
 	// offered is the peer's snapshot that the Raft node is considering.
 	offered *StagedSnapshot
 	// isInstalling is true from the acceptance of a peer's snapshot until the state machine has loaded it.
 	isInstalling bool
+}
+
+type postponedTransfer struct {
+	message *raftpb.Message
+	// deadlineTick ends the wait for a state that permits the peer's rollback. The next entry may depend on that peer.
+	deadlineTick uint64
 }
 
 // startLocalSnapshot reports whether a snapshot is due. The interval is at least the size of the last snapshot,
@@ -81,14 +88,19 @@ func (c *Core) getSlowestFollowerIndex() uint64 {
 func (c *Core) offerSnapshot(message *raftpb.Message) {
 	if peer := c.ensurePeer(message.GetTo()); !peer.isReceivingSnapshot {
 		peer.isReceivingSnapshot = true
-		c.snapshots.postponedTransfers = append(c.snapshots.postponedTransfers, message)
+		c.snapshots.postponedTransfers = append(c.snapshots.postponedTransfers, postponedTransfer{message, c.tickCount + requestTimeoutTicks})
 		c.startTransfers()
 	}
 }
 
 func (c *Core) startTransfers() {
-	c.snapshots.postponedTransfers = slices.DeleteFunc(c.snapshots.postponedTransfers, func(message *raftpb.Message) bool {
-		if !c.canRestoreState(c.ensurePeer(message.GetTo())) {
+	c.snapshots.postponedTransfers = slices.DeleteFunc(c.snapshots.postponedTransfers, func(transfer postponedTransfer) bool {
+		message := transfer.message
+		machineVersion := c.ensurePeer(message.GetTo()).machineVersion
+		if c.tickCount < transfer.deadlineTick {
+			machineVersion = min(machineVersion, max(c.membership.requirements.MachineVersion, 1))
+		}
+		if !c.canRestoreState(machineVersion) {
 			return false
 		}
 		offer := c.newEnvelope(message.GetTo())
@@ -99,9 +111,9 @@ func (c *Core) startTransfers() {
 }
 
 // canRestoreState is false for an older release while a task is pending, because the requirements after it are unknown.
-func (c *Core) canRestoreState(peer *peerState) bool {
-	return peer.machineVersion >= c.config.MachineVersion ||
-		len(c.tasks.pending) == 0 && peer.machineVersion >= c.membership.requirements.SnapshotVersion
+func (c *Core) canRestoreState(machineVersion uint32) bool {
+	return machineVersion >= c.config.MachineVersion ||
+		len(c.tasks.pending) == 0 && machineVersion >= c.membership.requirements.SnapshotVersion
 }
 
 // ReportTransfer ends the transfer that a snapshot offer started.

@@ -31,6 +31,7 @@ func (c *Core) ReportApplied(requirements Requirements) {
 	c.membership.requirements = requirements
 	if task.isRestore {
 		c.snapshots.isInstalling = false
+		c.snapshots.isRequired = c.snapshots.isRequired || requirements.PreventsRollback()
 	}
 	c.startTransfers()
 	for _, response := range task.responses {

@@ -44,6 +44,9 @@ type Requirements struct {
 	SnapshotVersion uint32
 }
 
+// PreventsRollback reports whether a release that may run this state cannot restore its snapshot.
+func (r Requirements) PreventsRollback() bool { return r.SnapshotVersion > r.MachineVersion }
+
 // Status is a replica's view of its own role.
 type Status struct {
 	// Leader is 0 while no leader is known.
