@@ -99,7 +99,7 @@ type layout struct {
 	separator rune
 	columns   []*column
 	warnings  []string
-	// cellCount includes the header's empty titles, and trailing commas that every row has.
+	// cellCount is that of the shortest line, header or row, with its empty cells. A longer row may owe a cell to a split number.
 	cellCount int
 }
 

@@ -22,7 +22,6 @@ var (
 	// settingPattern matches a number in any format and within any text, and a key with any prefix or length.
 	settingPattern     = regexp.MustCompile(`\p{Nd}|[[:xdigit:]]{32}`)
 	digitGroupsPattern = regexp.MustCompile(`^\+?\d{1,3},\d{3}(?:\.\d+)?$`)
-	splitNumberPattern = regexp.MustCompile(`(?:^|,)\+?\d{1,3},\d{3}(?:\D|$)`)
 	nonDigitPattern    = regexp.MustCompile(`\D`)
 )
 

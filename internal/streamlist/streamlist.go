@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -34,7 +35,7 @@ func Parse(content []byte, defaults *apiv1.StreamSettings) (orders []*apiv1.Stre
 	if err != nil {
 		return nil, nil, err
 	}
-	layout.cellCount = max(layout.cellCount, countUnsplitCells(body))
+	layout.cellCount = min(layout.cellCount, findMinCellCount(body))
 	orders, err = parseRows(layout, body, defaults)
 	return orders, layout.warnings, err
 }
@@ -141,28 +142,21 @@ func (l *layout) checkSplitNumbers(cells []string) error {
 			return fmt.Errorf("%s: %.40q may be one number or two cells; write digits only, or separate the columns with semicolons", current.name, joined)
 		}
 		if canShift && len(cells) > l.cellCount {
-			return fmt.Errorf("%s: %.40q may be one number, because the row has %d cells, expected %d; write digits only, or remove the trailing comma",
+			return fmt.Errorf("%s: %.40q may be one number, because the row has %d cells and another line has %d; "+
+				"write it as digits only or, if it is two values, give every line the same number of commas",
 				current.name, joined, len(cells), l.cellCount)
 		}
 	}
 	return nil
 }
 
-// countUnsplitCells returns the number of cells that every row of a comma-separated body has. It returns 0 if the rows
-// differ, or if each may owe a cell to a split number.
-func countUnsplitCells(body []byte) (cellCount int) {
-	rows, hasUnsplitRow := newRowReader(body, ','), false
+// findMinCellCount returns the number of cells in the shortest row of a comma-separated body, blank rows aside.
+func findMinCellCount(body []byte) int {
+	rows, cellCount := newRowReader(body, ','), math.MaxInt
 	for cells, err := rows.Read(); err == nil; cells, err = rows.Read() {
-		if strings.TrimSpace(strings.Join(cells, "")) == "" {
-			continue
+		if strings.TrimSpace(strings.Join(cells, "")) != "" {
+			cellCount = min(cellCount, len(cells))
 		}
-		if cellCount != 0 && len(cells) != cellCount {
-			return 0
-		}
-		cellCount, hasUnsplitRow = len(cells), hasUnsplitRow || !splitNumberPattern.MatchString(strings.Join(cells, ","))
-	}
-	if !hasUnsplitRow {
-		return 0
 	}
 	return cellCount
 }

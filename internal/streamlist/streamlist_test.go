@@ -67,7 +67,7 @@ func TestVariantsGiveTheSameOrders(t *testing.T) {
 		"decomposed accent": strings.ReplaceAll(clean, "ü", "u\u0308"),
 		"own text column":   "Remarks," + header + "renew in May,quotes,5000,1500000,7\n,Zürich,300,900,\n",
 		"trailing commas":   strings.ReplaceAll(clean[:len(clean)-1], "7\n", "7,\n") + ",\n",
-		"comma on each row": header + "quotes,5000,1500000,7,\nZürich,300,900,5,\n",
+		"comma on each row": header + "quotes,5000,1500000,7,\nZürich,300,900,,\n",
 		"padded header":     "name,pay_per_epoch,funding,relay_count,,\nquotes,5000,1500000,7,,\nZürich,300,900,5,,\n",
 		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
 		"UTF-16 with tabs":  utf16,
@@ -120,16 +120,30 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 	}
 }
 
-func TestTrailingCommaIsEvidenceOfASplitUnlessTheFileShowsOtherwise(t *testing.T) {
-	for _, rows := range []string{
-		"a,300,900,5,\n",
-		"a,300,900,5,\nb,1,500,7,\n",
-		"a,300,900,5,\nb,1000,5000,7,\nc,1000,5000,7\n",
-		"a,300,900,5,,\nb,1000,5000,7,\n",
+func TestPossibleSplitIsRefusedInARowLongerThanAnotherLine(t *testing.T) {
+	paddedHeader := strings.ReplaceAll(header, "\n", ",\n")
+	for _, content := range []string{
+		header + "a,300,900,5,\n",
+		header + "a,300,900,5,\nb,1,500,7,\n",
+		header + "a,300,900,5,\nb,1000,5000,7,\nc,1000,5000,7\n",
+		header + "a,300,900,5,,\nb,1000,5000,7,\n",
+		header + "a,300,900,5,\nb,1000,5000,7,\n",
+		header + "a,300,900,5\nb,1000,5000\n",
+		paddedHeader + "a,300,900,5,\nb,1000,5000,7\n",
 	} {
-		_, err := readList(t, header+rows)
-		assert.ErrorContains(t, err, `line 2: pay_per_epoch: "300,900" may be one number`, rows)
-		assert.ErrorContains(t, err, "remove the trailing comma", rows)
+		_, err := readList(t, content)
+		assert.ErrorContains(t, err, `line 2: pay_per_epoch: "300,900" may be one number`, content)
+		assert.ErrorContains(t, err, "give every line the same number of commas", content)
+
+		var padded strings.Builder
+		for line := range strings.Lines(content) {
+			padded.WriteString(strings.TrimSpace(line) + strings.Repeat(",", 5-strings.Count(line, ",")) + "\n")
+		}
+		for _, corrected := range []string{padded.String(), strings.ReplaceAll(content, ",", ";")} {
+			orders, err := readList(t, corrected)
+			require.NoError(t, err, corrected)
+			assert.EqualValues(t, 900, orders[0].TotalFunding, corrected)
+		}
 	}
 }
 

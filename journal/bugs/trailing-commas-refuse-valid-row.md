@@ -16,4 +16,6 @@ accepts, so only a guess at the amounts could decide.
 
 **Cost.** The file is parsed twice.
 
-**Tests.** `TestVariantsGiveTheSameOrders` and `TestTrailingCommaIsEvidenceOfASplitUnlessTheFileShowsOtherwise` in internal/streamlist.
+**Tests.** `TestVariantsGiveTheSameOrders` and `TestPossibleSplitIsRefusedInARowLongerThanAnotherLine` in internal/streamlist.
+
+**Later.** The exception [hid a split number](trailing-comma-hides-split-number.md) and was removed. Such a row is refused, with advice that applies to it.
