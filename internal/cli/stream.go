@@ -31,6 +31,7 @@ func isStreamOpen(stream *apiv1.Stream) bool {
 	return stream.GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN
 }
 
+// findStream normalizes name only if no stream has it, open or closed, so that a closure never changes what name selects.
 func (f sponsorSelector) findStream(s *session, name string) (*apiv1.Stream, error) {
 	sponsorID, err := f.findSponsorID(s)
 	if err != nil {
@@ -39,7 +40,7 @@ func (f sponsorSelector) findStream(s *session, name string) (*apiv1.Stream, err
 	return query(s, func(ledger *client.Client, ctx context.Context, name string) (*apiv1.Stream, error) {
 		normalized := streamlist.NormalizeName(name)
 		if name != normalized { // The API accepts any form.
-			if stream, err := ledger.GetStreamByName(ctx, sponsorID, name); isStreamOpen(stream) || err != nil && !errors.Is(err, client.ErrNotFound) {
+			if stream, err := ledger.GetStreamByName(ctx, sponsorID, name); !errors.Is(err, client.ErrNotFound) {
 				return stream, err
 			}
 		}
@@ -127,7 +128,7 @@ func (c *streamTopUpCommand) Run(s *session) error {
 		return key, action, err
 	})
 	if c.RequestKey != nil && client.GetRejectionCode(err) == transaction.Conflict {
-		action.StreamId, err = c.findEarlierTopUp(s, key, err)
+		action.StreamId, err = c.findEarlierTopUp(s, key, action.StreamId, err)
 	}
 	if err != nil {
 		return err
@@ -136,16 +137,16 @@ func (c *streamTopUpCommand) Run(s *session) error {
 }
 
 // findEarlierTopUp returns the stream and the result of a first attempt that preceded a reuse of the name, or conflict.
-func (c *streamTopUpCommand) findEarlierTopUp(s *session, key identity.PrivateKey, conflict error) (streamID uint32, _ error) {
-	sponsor, err := query(s, (*client.Client).GetSponsorByKey, key.Public())
+func (c *streamTopUpCommand) findEarlierTopUp(s *session, key identity.PrivateKey, newestID uint32, conflict error) (streamID uint32, _ error) {
+	newest, err := query(s, (*client.Client).GetStream, protocol.StreamID(newestID))
 	if err != nil {
 		return 0, err
 	}
-	for stream, err := range listItems(s, (*client.Client).ListStreams, &apiv1.ListStreamsRequest{SponsorId: sponsor.Id}, (*apiv1.ListStreamsResponse).GetStreams) {
+	for stream, err := range listItems(s, (*client.Client).ListStreams, &apiv1.ListStreamsRequest{SponsorId: newest.SponsorId}, (*apiv1.ListStreamsResponse).GetStreams) {
 		if err != nil {
 			return 0, err
 		}
-		if streamlist.NormalizeName(stream.Settings.Name) != streamlist.NormalizeName(c.Name) {
+		if stream.Settings.Name != newest.Settings.Name {
 			continue
 		}
 		// An expired copy is never applied, and only reads the first result.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -71,12 +72,8 @@ func (c *streamCreateCommand) Run(s *session) error {
 	if err := state.ValidateStreamSettings(settings); err != nil {
 		return usageError{err}
 	}
-	if settings.Name != c.Name {
-		if existing, err := (sponsorSelector{sponsorKeyFlag: c.sponsorKeyFlag}).findStream(s, c.Name); err == nil {
-			settings.Name = existing.Settings.Name
-		} else if !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
+	if settings.Name, err = c.resolveName(s, key.Public()); err != nil {
+		return err
 	}
 	orders := []*apiv1.StreamOrder{{Settings: settings, TotalFunding: c.Funding}}
 	if err := warnAboutVacancies(s, orders); err != nil {
@@ -87,6 +84,33 @@ func (c *streamCreateCommand) Run(s *session) error {
 		return err
 	}
 	return s.printChangedStream(uint32(ids[0]))
+}
+
+// resolveName returns the name to order. It refuses a new stream that c.Name would not select afterwards, or whose name
+// an open stream has in another Unicode form.
+func (c *streamCreateCommand) resolveName(s *session, sponsorKey identity.PublicKey) (string, error) {
+	if utf8.RuneCountInString(c.Name) == len(c.Name) { // ASCII has no decomposed form.
+		return c.Name, nil
+	}
+	streams, err := listStreamsByName(s, sponsorKey)
+	if err != nil && !errors.Is(err, client.ErrNotFound) { // The order's rejection names an unregistered sponsor.
+		return "", err
+	}
+	normalized := streamlist.NormalizeName(c.Name)
+	switch exact := streams[c.Name]; {
+	case isStreamOpen(exact):
+		return c.Name, nil
+	case exact != nil && c.Name != normalized:
+		return "", newUsageError("the name %+q selects the closed stream %d: use its composed Unicode form %q", c.Name, exact.Id, normalized)
+	case isStreamOpen(streams[normalized]):
+		return normalized, nil
+	}
+	for name, stream := range streams {
+		if isStreamOpen(stream) && streamlist.NormalizeName(name) == normalized {
+			return "", newUsageError("the name %+q may mean the open stream %+q: copy that name from `stream list`, or choose another", c.Name, name)
+		}
+	}
+	return normalized, nil
 }
 
 type streamImportCommand struct {

@@ -38,7 +38,7 @@ func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.Public
 	}
 	isNamed := make(map[string]bool, len(f.Names))
 	for _, name := range f.Names {
-		if !isStreamOpen(streams[name]) {
+		if streams[name] == nil {
 			name = streamlist.NormalizeName(name)
 		}
 		if streams[name] == nil {
