@@ -1,6 +1,6 @@
 # A sorted list repeats a stream that leaves its filter for one page
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and the commands.
 
@@ -9,4 +9,8 @@ docs/api.md promises each element once, however the figures change.
 
 **Cause.** `newPageBoundary` (internal/ledger/node/ordered_page.go) names only those listed elements that match the filter now.
 
-**Test.** test/reproductions/tools/filtered-list-repeats-stream.sh.
+**Fix.** A token keeps the listed elements that have left the filter. A full token keeps 500 of them.
+
+**Cost.** Those elements take room in the token, whose limit is unchanged.
+
+**Test.** `TestListedElementThatReturnsToTheFilterIsNotRepeated` in internal/ledger/node.

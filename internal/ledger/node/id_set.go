@@ -38,7 +38,7 @@ func encodeIDSet(ids []uint32) []byte {
 	return encoded
 }
 
-// decodeIDSet accepts any input.
+// decodeIDSet accepts any input, and returns only positive IDs, as encodeIDSet needs.
 func decodeIDSet(encoded []byte) map[uint32]bool {
 	ids := map[uint32]bool{}
 	if len(encoded) == 0 {
@@ -58,5 +58,6 @@ func decodeIDSet(encoded []byte) map[uint32]bool {
 		id++
 		ids[id] = true
 	}
+	delete(ids, 0)
 	return ids
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -72,18 +73,29 @@ func encodeElementIDs(elements ...[]sortedElement) []byte {
 	return encodeIDSet(getRecords(slices.Concat(elements...), func(element sortedElement) uint32 { return element.ID }))
 }
 
-// newPageBoundary describes a list whose first unlisted element is elements[end]. isListed covers the later ones.
+// findAbsentElements returns, without keys and by ascending ID, the members of isListed that elements lacks.
+func findAbsentElements(elements []sortedElement, isListed map[uint32]bool) []sortedElement {
+	isAbsent := maps.Clone(isListed)
+	for _, element := range elements {
+		delete(isAbsent, element.ID)
+	}
+	return getRecords(slices.Sorted(maps.Keys(isAbsent)), func(id uint32) sortedElement { return sortedElement{ID: id} })
+}
+
+// newPageBoundary describes a list whose first unlisted element is elements[end]. isListed covers the later ones,
+// and those that have left the filter, which may return to it.
 // Time and settlements can reorder all numeric keys at once, so only an order by text can rely on the last key.
 func newPageBoundary(elements []sortedElement, end int, isListed map[uint32]bool) (boundary pageBoundary) {
 	start := end
 	if elements[end].Text == "" {
 		overlap := slices.DeleteFunc(slices.Clone(elements[end:]), func(element sortedElement) bool { return !isListed[element.ID] })
-		if boundary.listedIDs = encodeElementIDs(overlap, elements[:end]); len(boundary.listedIDs) <= maxIDSetBytes {
+		absent := findAbsentElements(elements, isListed)
+		if boundary.listedIDs = encodeElementIDs(absent, overlap, elements[:end]); len(boundary.listedIDs) <= maxIDSetBytes {
 			return boundary
 		}
 		overlap = overlap[:min(len(overlap), maxOverlapCount)]
 		start = max(0, end-(maxOverlapCount-len(overlap)))
-		boundary.listedIDs = encodeElementIDs(overlap, elements[start:end])
+		boundary.listedIDs = encodeElementIDs(absent[:min(len(absent), maxOverlapCount)], overlap, elements[start:end])
 		if start > 0 { // Elements cross in both directions.
 			start += (end - start) / 2
 		}

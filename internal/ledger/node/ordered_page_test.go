@@ -113,12 +113,40 @@ func TestSortedPagesHoldEachUnchangedElementOnce(t *testing.T) {
 	}
 }
 
+func TestListedElementThatReturnsToTheFilterIsNotRepeated(t *testing.T) {
+	const idStride = 400_000
+	for _, leadingPageCount := range []int{1, 9} { // Nine pages of sparse IDs overflow the token.
+		var allIDs, listedIDs []uint32
+		for index := range uint32(10_000) {
+			allIDs = append(allIDs, (index+1)*idStride)
+		}
+		var token string
+		listPage := func(size uint32, matchingIDs []uint32) {
+			selected, err := parseOrderedPage(&apiv1.Page{Size: size, Token: token}, apiv1.StreamSort_STREAM_SORT_DEPOSIT, false)
+			require.NoError(t, err)
+			var ids []uint32
+			ids, token, _ = cutOrderedPage(selected, slices.Values(matchingIDs), func(id uint32) sortKey { return sortKey{Number: uint64(id)} })
+			listedIDs = append(listedIDs, ids...)
+		}
+		for range leadingPageCount {
+			listPage(1000, allIDs)
+		}
+		otherIDs := slices.Delete(slices.Clone(allIDs), len(listedIDs)-1, len(listedIDs))
+		listPage(10, otherIDs)
+		listPage(10, otherIDs)
+		for token != "" {
+			listPage(1000, allIDs)
+		}
+		require.True(t, slices.Equal(allIDs, listedIDs), "%d leading pages", leadingPageCount)
+	}
+}
+
 func FuzzParseOrderedPage(f *testing.F) {
-	for _, token := range []string{"2", "bnVsbA", "e30.AP8", "e30._wE", "eyJsYXN0Ijp7ImlkIjo5OSwicmV2aXNpb24iOjF9fQ"} {
+	for _, token := range []string{"2", "bnVsbA", "e30.AP8", "e30._wE", "e30.IP____8B", "eyJsYXN0Ijp7ImlkIjo5OSwicmV2aXNpb24iOjF9fQ"} {
 		f.Add(token)
 	}
 	f.Fuzz(func(t *testing.T, token string) {
-		if selected, err := parseOrderedPage(&apiv1.Page{Token: token}, apiv1.StreamSort_STREAM_SORT_NAME, false); err == nil {
+		if selected, err := parseOrderedPage(&apiv1.Page{Size: 1, Token: token}, apiv1.StreamSort_STREAM_SORT_NAME, false); err == nil {
 			_, _, totalCount := cutOrderedPage(selected, iterateIDs[uint32](3), func(uint32) sortKey { return sortKey{} })
 			require.EqualValues(t, 3, totalCount)
 		}
