@@ -120,7 +120,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
-- [A sorted list repeats a stream that leaves its filter for one page](bugs/filtered-list-repeats-stream.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [A reboot during a ledger outage costs a relay more than its downtime](bugs/half-open-link-is-unpaid.md)
@@ -137,10 +136,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher's pause during a ledger outage pays a relay that was down](bugs/paused-publisher-pays-dead-relay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
-- [A repeated `stream close` of a decomposed name closes another stream](bugs/repeated-close-takes-normalized-name.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A node that returns to the second release exits if its last snapshot came from a peer](bugs/rollback-opens-transferred-snapshot.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A relay that restarts twice around a late round is unpaid for the time between](bugs/second-restart-forgets-return.md)
 - [A relay that restarts twice in a late round is unpaid for longer than it was down](bugs/second-restart-postpones-return.md)
@@ -149,7 +146,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
-- [An import accepts a split number if another row has a trailing comma](bugs/trailing-comma-hides-split-number.md)
 
 ### Not reproduced
 
@@ -230,6 +226,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A leader whose clock is ahead seals too few rounds](bugs/fast-leader-lengthens-rounds.md)
 - [Peers never flag a dropper of a stream with 1,000 messages/s](bugs/fast-stream-escapes-peer-audit.md)
 - [With few subscribers a 20% dropper is hardly sampled](bugs/few-subscribers-dropper-unsampled.md)
+- [A sorted list repeats a stream that leaves its filter for one page](bugs/filtered-list-repeats-stream.md)
 - [With a deadline of 500 ms or less, a publisher's first burst can cost a relay some pay](bugs/first-burst-costs-pay.md)
 - [With the first nameserver down, a command never reaches the ledger](bugs/first-nameserver-down.md)
 - [A subscription with no message yet loses a whole confirmed run without a gap](bugs/first-run-silent-loss.md)
@@ -382,6 +379,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
 - [Removing an issuer erases its audience, and a relay that loses 0.5% then loses up to half of its pay](bugs/removed-issuer-burns-allowed-loss.md)
 - [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
+- [A repeated `stream close` of a decomposed name closes another stream](bugs/repeated-close-takes-normalized-name.md)
 - [A sentinel burns an honest relay's pay if its proxy takes 2 s to report a missing route](bugs/repeated-dial-hides-missing-route.md)
 - [A receipt whose answer is lost counts at two issuers](bugs/repeated-receipt-counts-twice.md)
 - [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)
@@ -421,6 +419,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [A verdict suspended a relay long after its return](bugs/returned-relay-is-suspended.md)
 - [The history checker's partitions missed a node, and its clone of a new member could not start](bugs/reused-process-id-defeats-partition.md)
+- [A node that returns to the second release exits if its last snapshot came from a peer](bugs/rollback-opens-transferred-snapshot.md)
 - [A rolling restart passes a wrong step of all clocks on to the ledger](bugs/rolling-restart-follows-wrong-clocks.md)
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
@@ -491,6 +490,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
 - [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
 - [A retried top-up is rejected after its stream's name was reused](bugs/top-up-retry-misses-reused-name.md)
+- [An import accepts a split number if another row has a trailing comma](bugs/trailing-comma-hides-split-number.md)
 - [An import refuses a valid file whose rows end with a comma](bugs/trailing-commas-refuse-valid-row.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
 - [Two service keys that are registered in one round share a serial](bugs/two-service-keys-share-serial.md)
