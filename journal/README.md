@@ -115,6 +115,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [A relay that died in a ledger outage delays the refund of a stream that is closed later](bugs/closed-stream-refund-waits-for-dead-relay.md)
+- [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
