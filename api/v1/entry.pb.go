@@ -494,11 +494,12 @@ func (x *Presence) GetDowntimes() []*ReportedDowntime {
 
 // ReportedDowntime is a RelayUptime in the ledger's time. The relay has run since the end of period, which may be empty.
 type ReportedDowntime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RelayId        uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Period         *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	EarlierUptimes []*Period              `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportedDowntime) Reset() {
@@ -541,6 +542,13 @@ func (x *ReportedDowntime) GetRelayId() uint32 {
 func (x *ReportedDowntime) GetPeriod() *Period {
 	if x != nil {
 		return x.Period
+	}
+	return nil
+}
+
+func (x *ReportedDowntime) GetEarlierUptimes() []*Period {
+	if x != nil {
+		return x.EarlierUptimes
 	}
 	return nil
 }
@@ -1308,10 +1316,11 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\x12-\n" +
 	"\x04date\x18\x03 \x01(\v2\x19.streamjury.v1.ReportDateR\x04date\x12=\n" +
-	"\tdowntimes\x18\x04 \x03(\v2\x1f.streamjury.v1.ReportedDowntimeR\tdowntimes\"\\\n" +
+	"\tdowntimes\x18\x04 \x03(\v2\x1f.streamjury.v1.ReportedDowntimeR\tdowntimes\"\x9c\x01\n" +
 	"\x10ReportedDowntime\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12-\n" +
-	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\"o\n" +
+	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12>\n" +
+	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\"o\n" +
 	"\n" +
 	"ReportDate\x12\x1e\n" +
 	"\vmin_time_ms\x18\x01 \x01(\x03R\tminTimeMs\x12\x1e\n" +
@@ -1424,23 +1433,24 @@ var file_streamjury_v1_entry_proto_depIdxs = []int32{
 	7,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
 	6,  // 7: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
 	19, // 8: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
-	20, // 9: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	21, // 10: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	8,  // 11: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	22, // 12: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	8,  // 13: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	23, // 14: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	8,  // 15: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	8,  // 16: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	1,  // 17: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	16, // 18: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	2,  // 19: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	15, // 20: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 9: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
+	20, // 10: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	21, // 11: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	8,  // 12: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	22, // 13: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	8,  // 14: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	23, // 15: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	8,  // 16: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	8,  // 17: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	1,  // 18: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	16, // 19: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	2,  // 20: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	15, // 21: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }

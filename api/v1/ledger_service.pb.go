@@ -4047,9 +4047,12 @@ type RelayUptime struct {
 	// The time since its end.
 	UptimeMs int64 `protobuf:"varint,1,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// Its length; 0 if that is unknown, or if a node has acknowledged it.
-	DowntimeMs    int64 `protobuf:"varint,2,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DowntimeMs int64 `protobuf:"varint,2,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
+	// The times before that stop in which the process ran without an acknowledged keepalive, oldest first. They are
+	// relative to the request, and so negative. A node reads the last 16.
+	EarlierUptimes []*Period `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayUptime) Reset() {
@@ -4094,6 +4097,13 @@ func (x *RelayUptime) GetDowntimeMs() int64 {
 		return x.DowntimeMs
 	}
 	return 0
+}
+
+func (x *RelayUptime) GetEarlierUptimes() []*Period {
+	if x != nil {
+		return x.EarlierUptimes
+	}
+	return nil
 }
 
 type KeepAliveResponse struct {
@@ -4455,11 +4465,12 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"|\n" +
 	"\x10KeepAliveRequest\x12)\n" +
 	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\x12=\n" +
-	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"K\n" +
+	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"\x8b\x01\n" +
 	"\vRelayUptime\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\x02 \x01(\x03R\n" +
-	"downtimeMs\"K\n" +
+	"downtimeMs\x12>\n" +
+	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\"K\n" +
 	"\x11KeepAliveResponse\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale*\xbd\x01\n" +
@@ -4702,83 +4713,84 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	57, // 59: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
 	86, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
 	61, // 61: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
-	2,  // 62: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,  // 63: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,  // 64: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,  // 65: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10, // 66: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11, // 67: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	13, // 68: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	14, // 69: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	15, // 70: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	17, // 71: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	19, // 72: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	20, // 73: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	22, // 74: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	22, // 75: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	23, // 76: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	25, // 77: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	26, // 78: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	26, // 79: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	27, // 80: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	29, // 81: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	31, // 82: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	32, // 83: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	34, // 84: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	37, // 85: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	40, // 86: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	40, // 87: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	44, // 88: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	45, // 89: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	47, // 90: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	49, // 91: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	50, // 92: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	51, // 93: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	52, // 94: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	55, // 95: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	58, // 96: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	60, // 97: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 98: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 99: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	87, // 100: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 101: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	88, // 102: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	12, // 103: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	89, // 104: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	70, // 105: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	90, // 106: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	18, // 107: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	72, // 108: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	21, // 109: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	74, // 110: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	85, // 111: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	24, // 112: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	91, // 113: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	77, // 114: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	92, // 115: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	28, // 116: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	30, // 117: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	93, // 118: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	94, // 119: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	36, // 120: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	39, // 121: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	42, // 122: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	43, // 123: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	95, // 124: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	46, // 125: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	48, // 126: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	96, // 127: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	97, // 128: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	53, // 129: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	53, // 130: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	56, // 131: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	59, // 132: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	62, // 133: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	98, // [98:134] is the sub-list for method output_type
-	62, // [62:98] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	81, // 62: streamjury.v1.RelayUptime.earlier_uptimes:type_name -> streamjury.v1.Period
+	2,  // 63: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,  // 64: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,  // 65: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,  // 66: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10, // 67: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11, // 68: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	13, // 69: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	14, // 70: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	15, // 71: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	17, // 72: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	19, // 73: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	20, // 74: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	22, // 75: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	22, // 76: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	23, // 77: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	25, // 78: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	26, // 79: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	26, // 80: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	27, // 81: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	29, // 82: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	31, // 83: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	32, // 84: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	34, // 85: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	37, // 86: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	40, // 87: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	40, // 88: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	44, // 89: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	45, // 90: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	47, // 91: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	49, // 92: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	50, // 93: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	51, // 94: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	52, // 95: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	55, // 96: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	58, // 97: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	60, // 98: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 99: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 100: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	87, // 101: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 102: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	88, // 103: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	12, // 104: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	89, // 105: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	70, // 106: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	90, // 107: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	18, // 108: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	72, // 109: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	21, // 110: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	74, // 111: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	85, // 112: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	24, // 113: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	91, // 114: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	77, // 115: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	92, // 116: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	28, // 117: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	30, // 118: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	93, // 119: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	94, // 120: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	36, // 121: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	39, // 122: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	42, // 123: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	43, // 124: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	95, // 125: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	46, // 126: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	48, // 127: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	96, // 128: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	97, // 129: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	53, // 130: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	53, // 131: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	56, // 132: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	59, // 133: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	62, // 134: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	99, // [99:135] is the sub-list for method output_type
+	63, // [63:99] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -29,6 +29,8 @@ type uptimeTracker struct {
 	lastHeartbeatAt time.Time
 	// stop is the longest one that no ledger node has acknowledged, or else the last one.
 	stop processStop
+	// unreported is replaced at each change, and never modified.
+	unreported *unreportedUptimes
 }
 
 func newUptimeTracker(heartbeatPath string, presenceInterval time.Duration) *uptimeTracker {
@@ -37,6 +39,7 @@ func newUptimeTracker(heartbeatPath string, presenceInterval time.Duration) *upt
 	if info, err := os.Stat(heartbeatPath); err == nil {
 		tracker.stop.duration = max(0, now.Sub(info.ModTime())-tracker.getHeartbeatInterval())
 	}
+	tracker.unreported = readUnreportedUptimes(heartbeatPath).addStop(tracker.stop)
 	return tracker
 }
 
@@ -49,9 +52,13 @@ func (t *uptimeTracker) run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
+		var saved *unreportedUptimes
 		for err := ctx.Err(); err == nil && t.heartbeatPath != ""; err = retry.Sleep(ctx, t.getHeartbeatInterval()) {
+			if current := t.getUnreportedUptimes(); current != saved && current.writeFile(t.heartbeatPath) == nil {
+				saved = current
+			}
 			if os.Chtimes(t.heartbeatPath, time.Time{}, time.Now()) != nil {
-				_ = os.WriteFile(t.heartbeatPath, nil, 0o600) // The ledger ignores the date of an outdated file.
+				saved = nil // The ledger ignores the date of an outdated file.
 			}
 		}
 	})
@@ -64,25 +71,44 @@ func (t *uptimeTracker) run(ctx context.Context) {
 func (t *uptimeTracker) getLastStop() processStop {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.recordHeartbeatLocked()
+	return t.stop
+}
+
+func (t *uptimeTracker) getUnreportedUptimes() *unreportedUptimes {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recordHeartbeatLocked()
+	return t.unreported
+}
+
+func (t *uptimeTracker) recordHeartbeatLocked() {
 	now := time.Now()
 	// The ledger pays the last presenceInterval of any stop.
 	if gap := now.Sub(t.lastHeartbeatAt) - t.getHeartbeatInterval(); gap > max(t.presenceInterval, t.stop.duration) {
 		t.stop = processStop{endedAt: now, duration: gap}
+		t.unreported = t.unreported.addStop(t.stop)
 	}
 	t.lastHeartbeatAt = now
-	return t.stop
 }
 
 func (t *uptimeTracker) getUptime() *apiv1.RelayUptime {
-	stop := t.getLastStop()
-	return &apiv1.RelayUptime{UptimeMs: time.Since(stop.endedAt).Milliseconds(), DowntimeMs: stop.duration.Milliseconds()}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recordHeartbeatLocked()
+	uptime := &apiv1.RelayUptime{UptimeMs: time.Since(t.stop.endedAt).Milliseconds(), DowntimeMs: t.stop.duration.Milliseconds()}
+	for _, earlier := range t.unreported.Earlier {
+		uptime.EarlierUptimes = append(uptime.EarlierUptimes,
+			&apiv1.Period{StartMs: time.Until(earlier.StartedAt).Milliseconds(), EndMs: time.Until(earlier.EndedAt).Milliseconds()})
+	}
+	return uptime
 }
 
 // acknowledgeStop takes a result of getLastStop that preceded a successful keepalive.
 func (t *uptimeTracker) acknowledgeStop(stop processStop) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.stop == stop {
-		t.stop.duration = 0
+	if t.stop == stop && !t.unreported.StartedAt.IsZero() {
+		t.stop.duration, t.unreported = 0, new(unreportedUptimes)
 	}
 }

@@ -42,3 +42,25 @@ func TestUptimeTrackerDatesPausesAndRestarts(t *testing.T) {
 		requireUptime(0, 59_500)
 	})
 }
+
+func TestUptimeTrackerKeepsUnacknowledgedUptimesAcrossRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "heartbeat")
+	synctest.Test(t, func(t *testing.T) {
+		tracker := newUptimeTracker(path, 4*time.Second)
+		restartTracker := func() (offsetsMs []int64) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+			defer cancel()
+			tracker.run(ctx)
+			time.Sleep(7500 * time.Millisecond)
+			tracker = newUptimeTracker(path, 4*time.Second)
+			for _, uptime := range tracker.getUptime().EarlierUptimes {
+				offsetsMs = append(offsetsMs, uptime.StartMs, uptime.EndMs)
+			}
+			return offsetsMs
+		}
+		require.Equal(t, []int64{-10_000, -7000}, restartTracker())
+		require.Equal(t, []int64{-20_000, -17_000, -10_000, -7000}, restartTracker())
+		tracker.acknowledgeStop(tracker.getLastStop())
+		require.Empty(t, restartTracker())
+	})
+}

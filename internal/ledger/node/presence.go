@@ -22,21 +22,18 @@ const (
 // presenceReport holds the relays that sent this node a keepalive since its last report.
 type presenceReport struct {
 	heardAt   map[protocol.RelayID]time.Time
-	downtimes map[protocol.RelayID]*apiv1.Period
+	downtimes map[protocol.RelayID]*apiv1.ReportedDowntime
 	// done is closed once the report is applied, or has failed with err.
 	done chan struct{}
 	err  error
 }
 
 func newPresenceReport() *presenceReport {
-	return &presenceReport{heardAt: map[protocol.RelayID]time.Time{}, downtimes: map[protocol.RelayID]*apiv1.Period{}, done: make(chan struct{})}
+	return &presenceReport{heardAt: map[protocol.RelayID]time.Time{}, downtimes: map[protocol.RelayID]*apiv1.ReportedDowntime{}, done: make(chan struct{})}
 }
 
-func (r *presenceReport) listDowntimes() (downtimes []*apiv1.ReportedDowntime) {
-	for id, period := range r.downtimes {
-		downtimes = append(downtimes, &apiv1.ReportedDowntime{RelayId: uint32(id), Period: period})
-	}
-	return downtimes
+func (r *presenceReport) listDowntimes() []*apiv1.ReportedDowntime {
+	return slices.Collect(maps.Values(r.downtimes))
 }
 
 func (r *presenceReport) finish(err error) {
@@ -78,7 +75,7 @@ func (p *presenceCollector) acceptDelayed(id protocol.RelayID, interval, grace t
 // record notes a keepalive, which a restart or an election can still lose. An overdue relay cannot afford that, so it
 // is reported early, and record returns the outcome of that report: after an error the relay tries another node.
 // downtime may be nil.
-func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool, downtime *apiv1.Period) error {
+func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool, downtime *apiv1.ReportedDowntime) error {
 	p.mutex.Lock()
 	report := p.next
 	report.heardAt[id] = time.Now()

@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // datedPresenceRulesVersion is the first version of the rules that reads the date of a presence report.
@@ -45,7 +46,7 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 		return response, nil
 	}
 	isOverdue = isOverdue || relay.Absent
-	downtime := s.convertRelayUptime(request.RelayUptime, isOverdue)
+	downtime := s.convertRelayUptime(relay.Id, request.RelayUptime, isOverdue)
 	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || downtime != nil, downtime); err != nil {
 		return nil, newError(connect.CodeUnavailable, "node %d could not report relay %d: %w", s.id, relay.Id, err)
 	}
@@ -58,7 +59,7 @@ func (s *service) submitPresence(relayIDs []protocol.RelayID, downtimes []*apiv1
 
 // convertRelayUptime returns the relay's last stop in the ledger's time, or nil if that cannot affect its pay. While a seal
 // is late, isOverdue can be false after a stop of any length.
-func (s *service) convertRelayUptime(uptime *apiv1.RelayUptime, isOverdue bool) *apiv1.Period {
+func (s *service) convertRelayUptime(relayID uint32, uptime *apiv1.RelayUptime, isOverdue bool) *apiv1.ReportedDowntime {
 	if uptime == nil || !isOverdue && uptime.DowntimeMs <= 0 {
 		return nil
 	}
@@ -71,7 +72,12 @@ func (s *service) convertRelayUptime(uptime *apiv1.RelayUptime, isOverdue bool) 
 		nowMs = date.MinTimeMs
 	}
 	endMs := max(0, nowMs-max(0, uptime.UptimeMs))
-	return &apiv1.Period{StartMs: max(0, endMs-max(0, uptime.DowntimeMs)), EndMs: endMs}
+	downtime := &apiv1.ReportedDowntime{RelayId: relayID, Period: &apiv1.Period{StartMs: max(0, endMs-max(0, uptime.DowntimeMs)), EndMs: endMs}}
+	for _, earlier := range uptime.EarlierUptimes[max(0, len(uptime.EarlierUptimes)-rules.MaxEarlierUptimes):] {
+		downtime.EarlierUptimes = append(downtime.EarlierUptimes,
+			&apiv1.Period{StartMs: max(0, nowMs+min(0, earlier.GetStartMs())), EndMs: max(0, nowMs+min(0, earlier.GetEndMs()))})
+	}
+	return downtime
 }
 
 // getReportDate returns the date of a presence report that is made now, or nil under rules that read none.

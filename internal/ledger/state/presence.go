@@ -30,16 +30,17 @@ func (s *State) RecordDatedPresence(relayIDs []protocol.RelayID, reported *apiv1
 			heard = append(heard, r)
 		}
 	}
-	periods := make(map[uint32]*apiv1.Period, len(downtimes))
+	downtimesByRelay := make(map[uint32]*apiv1.ReportedDowntime, len(downtimes))
 	for _, downtime := range downtimes {
-		periods[downtime.GetRelayId()] = downtime.GetPeriod()
+		downtimesByRelay[downtime.GetRelayId()] = downtime
 	}
 	for r := range iteratePrefetched(heard, prefetchRelays) {
 		if !r.isTracked() || date.heardAtMs < min(r.HeardAtMs, s.header.TimeMs) {
 			continue
 		}
 		s.closeExemptPeriod(r)
-		date := s.addReportedDowntime(r, date, periods[r.Record.Id])
+		date := s.addReportedDowntime(r, date, downtimesByRelay[r.Record.Id])
+		s.creditEarlierUptimes(r, date.earlierUptimes)
 		if r.Record.Absent {
 			s.markPresent(r, date)
 		} else if s.rules.decidesSilenceOnContact {

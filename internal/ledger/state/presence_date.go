@@ -17,6 +17,8 @@ type contactDate struct {
 	minTimeMs int64
 	// downtime is nil unless the date is that of one relay, which has reported its last stop.
 	downtime *apiv1.Period
+	// earlierUptimes are the payable times between that relay's earlier stops.
+	earlierUptimes []*apiv1.Period
 }
 
 func (s *State) getCurrentDate() contactDate {
@@ -46,7 +48,7 @@ func (s *State) confirmUndecidedTime(r *relay, endMs int64) {
 func (s *State) scheduleReturn(r *relay, date contactDate) (endMs int64) {
 	endMs = date.minTimeMs - s.getPresenceIntervalMs()
 	if endMs > s.header.TimeMs {
-		s.header.PendingReturns = append(s.header.PendingReturns, &statepb.PendingReturn{RelayId: r.Record.Id, TimeMs: endMs})
+		s.header.PendingReturns = append(s.header.PendingReturns, &statepb.PendingReturn{RelayId: r.Record.Id, TimeMs: endMs, EarlierUptimes: date.earlierUptimes})
 	}
 	return min(endMs, s.header.TimeMs)
 }
@@ -62,12 +64,21 @@ func (s *State) limitPendingReturns(sealTimeMs int64) {
 func (s *State) advanceReturningClocks() {
 	for _, pending := range s.header.PendingReturns {
 		if r := lookUp(s.relays, pending.RelayId); r != nil {
-			awaitedContact := r.AwaitsContact
-			r.AwaitsContact = true
-			r.advanceClock(min(pending.TimeMs, s.header.TimeMs))
-			r.AwaitsContact = awaitedContact
+			endMs := min(pending.TimeMs, s.header.TimeMs)
+			for _, uptime := range pending.EarlierUptimes {
+				r.advanceUnpaidClock(min(uptime.StartMs, endMs))
+				r.advanceClock(min(uptime.EndMs, endMs))
+			}
+			r.advanceUnpaidClock(endMs)
 		}
 	}
+}
+
+func (r *relay) advanceUnpaidClock(timeMs int64) {
+	awaitedContact := r.AwaitsContact
+	r.AwaitsContact = true
+	r.advanceClock(timeMs)
+	r.AwaitsContact = awaitedContact
 }
 
 // decideAbsentTime pays an absent relay's undecided time from returnedAtMs on. The rest is its unpaid time.

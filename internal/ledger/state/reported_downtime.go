@@ -38,8 +38,9 @@ func (s *State) getEarliestReturnMs() int64 {
 	return s.getInterruptionStartMs() - s.getPresenceIntervalMs()
 }
 
-// addReportedDowntime returns the date of one relay's keepalive in a report. reported may be nil.
-func (s *State) addReportedDowntime(r *relay, date contactDate, reported *apiv1.Period) contactDate {
+// addReportedDowntime returns the date of one relay's keepalive in a report. report may be nil.
+func (s *State) addReportedDowntime(r *relay, date contactDate, report *apiv1.ReportedDowntime) contactDate {
+	reported := report.GetPeriod()
 	if reported == nil || !s.rules.datesPresenceReports {
 		return date
 	}
@@ -49,8 +50,35 @@ func (s *State) addReportedDowntime(r *relay, date contactDate, reported *apiv1.
 	if reported.StartMs < r.HeardAtMs-2*s.getPresenceIntervalMs() {
 		date.downtime.StartMs = endMs
 	}
+	date.earlierUptimes = s.limitEarlierUptimes(date, report.EarlierUptimes)
 	date.minTimeMs = max(endMs, min(date.minTimeMs, s.getInterruptionStartMs()))
 	return date
+}
+
+// limitEarlierUptimes returns the parts of reported from the earliest time to which a report with date can move a return.
+// As at every return, each starts one interval early, for the error of its date.
+func (s *State) limitEarlierUptimes(date contactDate, reported []*apiv1.Period) (uptimes []*apiv1.Period) {
+	earliestMs := min(date.minTimeMs, s.getInterruptionStartMs())
+	for _, uptime := range reported {
+		if startMs := max(uptime.GetStartMs(), earliestMs) - s.getPresenceIntervalMs(); startMs < uptime.GetEndMs() {
+			uptimes = append(uptimes, &apiv1.Period{StartMs: startMs, EndMs: uptime.GetEndMs()})
+		}
+	}
+	return uptimes
+}
+
+// creditEarlierUptimes pays uptimes up to the ledger's time. The relay's PendingReturn pays the rest.
+// decideSilence pays them if the relay's silence is within the grace.
+func (s *State) creditEarlierUptimes(r *relay, uptimes []*apiv1.Period) {
+	if s.header.Epoch == 0 || !r.isServing() || !r.Record.Absent && !s.hasMissedGrace(r) {
+		return
+	}
+	for _, uptime := range uptimes {
+		if s.advanceConfirmedClock(r, min(uptime.StartMs, s.header.TimeMs)); r.ClockAtMs < s.header.TimeMs {
+			s.addUndecidedTime(r, s.header.TimeMs)
+		}
+		r.Undecided = s.creditTimeWithin(r, r.Undecided, uptime.StartMs, uptime.EndMs)
+	}
 }
 
 // deferAbsentTime leaves the time before timeMs undecided in which an absent relay may have returned without a report.

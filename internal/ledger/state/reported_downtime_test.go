@@ -166,3 +166,43 @@ func TestExcusedTimeOfADeadRelayExpiresUnpaid(t *testing.T) {
 	require.Zero(t, network.GetRelay(1).TotalPaid)
 	require.Equal(t, apiv1.StreamStatus_STREAM_STATUS_CLOSED, network.GetStream(1).Status)
 }
+
+// Relay 1 stops at 0 s, and runs from 74 s to 76 s of a round that lasts from 60 s to 90 s. It returns at 90 s.
+func TestUptimeBetweenTwoStopsInALateRoundIsPaid(t *testing.T) {
+	for _, isReportedBeforeSeal := range []bool{false, true} {
+		for _, epochEnd := range []time.Duration{62 * time.Second, 70 * time.Second, 78 * time.Second, 300 * time.Second} {
+			network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+			network.AdvanceTime(epochLength - epochEnd)
+			startMs := int64(network.GetTime())
+			runOutage(network, time.Minute, 1)
+			date := getReportDate(network, 30*time.Second)
+			date.MinTimeMs = int64(network.GetTime())
+			downtime := &apiv1.ReportedDowntime{
+				RelayId: 1, Period: &apiv1.Period{StartMs: startMs + 76_000, EndMs: startMs + 90_000},
+				EarlierUptimes: []*apiv1.Period{{StartMs: startMs + 74_000, EndMs: startMs + 76_000}},
+			}
+			if isReportedBeforeSeal {
+				network.RecordDatedPresence([]protocol.RelayID{1}, date, downtime)
+			}
+			network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+			network.RecordDatedPresence([]protocol.RelayID{1}, nil, downtime)
+			network.AdvanceEpochs(3 - int(network.GetEpoch()))
+			const expectedMs = 74_000 - 12_000 - 10_000 + 14_000 - 10_000
+			require.EqualValues(t, expectedMs, sumUnpaidMs(network, 1), "isReportedBeforeSeal %t, epochEnd %v", isReportedBeforeSeal, epochEnd)
+			require.EqualValues(t, 1200-expectedMs/1000, network.GetRelay(1).TotalPaid)
+			require.NoError(t, network.CheckInvariants())
+		}
+	}
+}
+
+func TestEarlierUptimesGainNoPayWithoutAnInterruption(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runOutage(network, time.Minute, 1)
+	unbounded := &apiv1.Period{StartMs: math.MinInt64, EndMs: math.MaxInt64}
+	network.RecordDatedPresence([]protocol.RelayID{1}, nil, &apiv1.ReportedDowntime{
+		RelayId: 1, Period: new(apiv1.Period), EarlierUptimes: []*apiv1.Period{unbounded, unbounded, nil, {StartMs: math.MaxInt64, EndMs: math.MinInt64}},
+	})
+	network.AdvanceEpochs(1)
+	require.EqualValues(t, 600-(60-12-10), network.GetRelay(1).TotalPaid)
+	require.NoError(t, network.CheckInvariants())
+}

@@ -1161,9 +1161,11 @@ type PendingReturn struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	// The end of the relay's unpaid time.
-	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The times before time_ms that are paid, because the relay ran between two stops.
+	EarlierUptimes []*v1.Period `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PendingReturn) Reset() {
@@ -1208,6 +1210,13 @@ func (x *PendingReturn) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *PendingReturn) GetEarlierUptimes() []*v1.Period {
+	if x != nil {
+		return x.EarlierUptimes
+	}
+	return nil
 }
 
 type StreamPrice struct {
@@ -2435,10 +2444,11 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rUndecidedTime\x12-\n" +
 	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x124\n" +
-	"\astreams\x18\x03 \x03(\v2\x1a.streamjury.v1.StreamPriceR\astreams\"C\n" +
+	"\astreams\x18\x03 \x03(\v2\x1a.streamjury.v1.StreamPriceR\astreams\"\x83\x01\n" +
 	"\rPendingReturn\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"V\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12>\n" +
+	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\"V\n" +
 	"\vStreamPrice\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12*\n" +
 	"\x05price\x18\x02 \x01(\v2\x14.streamjury.v1.PriceR\x05price\"j\n" +
@@ -2600,34 +2610,35 @@ var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	9,  // 18: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
 	28, // 19: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
 	12, // 20: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
-	16, // 21: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
-	31, // 22: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	19, // 23: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	18, // 24: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	32, // 25: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	17, // 26: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	28, // 27: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	16, // 28: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	16, // 29: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	33, // 30: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	24, // 31: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 32: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	34, // 33: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	22, // 34: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	21, // 35: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	35, // 36: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	36, // 37: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	8,  // 38: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	15, // 39: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	20, // 40: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	37, // 41: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	25, // 42: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	38, // 43: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	28, // 21: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
+	16, // 22: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	31, // 23: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	19, // 24: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	18, // 25: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	32, // 26: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	17, // 27: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	28, // 28: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	16, // 29: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	16, // 30: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	33, // 31: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	24, // 32: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 33: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	34, // 34: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	22, // 35: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	21, // 36: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	35, // 37: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	36, // 38: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	8,  // 39: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	15, // 40: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	20, // 41: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	37, // 42: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	25, // 43: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	38, // 44: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }

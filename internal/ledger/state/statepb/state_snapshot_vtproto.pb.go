@@ -388,6 +388,13 @@ func (m *PendingReturn) CloneVT() *PendingReturn {
 	r := new(PendingReturn)
 	r.RelayId = m.RelayId
 	r.TimeMs = m.TimeMs
+	if rhs := m.EarlierUptimes; rhs != nil {
+		tmpContainer := make([]*v1.Period, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierUptimes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1474,6 +1481,23 @@ func (this *PendingReturn) EqualVT(that *PendingReturn) bool {
 	}
 	if this.TimeMs != that.TimeMs {
 		return false
+	}
+	if len(this.EarlierUptimes) != len(that.EarlierUptimes) {
+		return false
+	}
+	for i, vx := range this.EarlierUptimes {
+		vy := that.EarlierUptimes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.Period{}
+			}
+			if q == nil {
+				q = &v1.Period{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3285,6 +3309,18 @@ func (m *PendingReturn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierUptimes) > 0 {
+		for iNdEx := len(m.EarlierUptimes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierUptimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
@@ -4786,6 +4822,12 @@ func (m *PendingReturn) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if len(m.EarlierUptimes) > 0 {
+		for _, e := range m.EarlierUptimes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7989,6 +8031,40 @@ func (m *PendingReturn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierUptimes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierUptimes = append(m.EarlierUptimes, &v1.Period{})
+			if err := m.EarlierUptimes[len(m.EarlierUptimes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
