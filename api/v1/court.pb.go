@@ -2435,8 +2435,10 @@ type WithholdingClaim struct {
 	// All lost deliveries, as the time in which the relay is assigned that many. It bounds the burn: to nothing at 1% of
 	// the paid time, rising to all pay at 10%.
 	DeliveryLossMs uint64 `protobuf:"varint,5,opt,name=delivery_loss_ms,json=deliveryLossMs,proto3" json:"delivery_loss_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rules 3, for WITHHOLDING_CAUSE_RECEIPTS. At most 16 parts of outage_ms. The rest of it has no limit.
+	OutageParts   []*OutagePart `protobuf:"bytes,20,rep,name=outage_parts,json=outageParts,proto3" json:"outage_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WithholdingClaim) Reset() {
@@ -2504,6 +2506,120 @@ func (x *WithholdingClaim) GetDeliveryLossMs() uint64 {
 	return 0
 }
 
+func (x *WithholdingClaim) GetOutageParts() []*OutagePart {
+	if x != nil {
+		return x.OutageParts
+	}
+	return nil
+}
+
+// OutagePart limits the sum of several batches. The parts for one relay and epoch add up by ascending max_total_ms, and
+// none raises the sum above its own.
+type OutagePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OutageMs      uint64                 `protobuf:"varint,1,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	MaxTotalMs    uint64                 `protobuf:"varint,2,opt,name=max_total_ms,json=maxTotalMs,proto3" json:"max_total_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutagePart) Reset() {
+	*x = OutagePart{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutagePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutagePart) ProtoMessage() {}
+
+func (x *OutagePart) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutagePart.ProtoReflect.Descriptor instead.
+func (*OutagePart) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OutagePart) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
+}
+
+func (x *OutagePart) GetMaxTotalMs() uint64 {
+	if x != nil {
+		return x.MaxTotalMs
+	}
+	return 0
+}
+
+// EpochOutage holds the merged parts of the batches for one epoch.
+type EpochOutage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Parts         []*OutagePart          `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochOutage) Reset() {
+	*x = EpochOutage{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochOutage) ProtoMessage() {}
+
+func (x *EpochOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochOutage.ProtoReflect.Descriptor instead.
+func (*EpochOutage) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EpochOutage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochOutage) GetParts() []*OutagePart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // PayDeduction is settled pay that was burned from a relay's held pay, by a sponsor's claim or by a verdict on downtime.
 type PayDeduction struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2526,7 +2642,7 @@ type PayDeduction struct {
 
 func (x *PayDeduction) Reset() {
 	*x = PayDeduction{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2654,7 @@ func (x *PayDeduction) String() string {
 func (*PayDeduction) ProtoMessage() {}
 
 func (x *PayDeduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2667,7 @@ func (x *PayDeduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDeduction.ProtoReflect.Descriptor instead.
 func (*PayDeduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PayDeduction) GetRelayId() uint32 {
@@ -2630,7 +2746,7 @@ type ReportDeliveryQuality struct {
 
 func (x *ReportDeliveryQuality) Reset() {
 	*x = ReportDeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2758,7 @@ func (x *ReportDeliveryQuality) String() string {
 func (*ReportDeliveryQuality) ProtoMessage() {}
 
 func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2771,7 @@ func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDeliveryQuality.ProtoReflect.Descriptor instead.
 func (*ReportDeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportDeliveryQuality) GetEpoch() uint64 {
@@ -2686,7 +2802,7 @@ type DeliveryQuality struct {
 
 func (x *DeliveryQuality) Reset() {
 	*x = DeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2814,7 @@ func (x *DeliveryQuality) String() string {
 func (*DeliveryQuality) ProtoMessage() {}
 
 func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2827,7 @@ func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryQuality.ProtoReflect.Descriptor instead.
 func (*DeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeliveryQuality) GetRelayId() uint32 {
@@ -2755,7 +2871,7 @@ type CourtEvent struct {
 
 func (x *CourtEvent) Reset() {
 	*x = CourtEvent{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2883,7 @@ func (x *CourtEvent) String() string {
 func (*CourtEvent) ProtoMessage() {}
 
 func (x *CourtEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2896,7 @@ func (x *CourtEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtEvent.ProtoReflect.Descriptor instead.
 func (*CourtEvent) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CourtEvent) GetDeductions() []*PayDeduction {
@@ -2820,7 +2936,7 @@ type RelayPenalties struct {
 
 func (x *RelayPenalties) Reset() {
 	*x = RelayPenalties{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2948,7 @@ func (x *RelayPenalties) String() string {
 func (*RelayPenalties) ProtoMessage() {}
 
 func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2961,7 @@ func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayPenalties.ProtoReflect.Descriptor instead.
 func (*RelayPenalties) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayPenalties) GetDeductions() []*PayDeduction {
@@ -2896,7 +3012,7 @@ type RelayCourtState struct {
 
 func (x *RelayCourtState) Reset() {
 	*x = RelayCourtState{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3024,7 @@ func (x *RelayCourtState) String() string {
 func (*RelayCourtState) ProtoMessage() {}
 
 func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3037,7 @@ func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
 func (*RelayCourtState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayCourtState) GetUnservedEpochCount() uint64 {
@@ -3008,7 +3124,7 @@ type EpochPay struct {
 
 func (x *EpochPay) Reset() {
 	*x = EpochPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3136,7 @@ func (x *EpochPay) String() string {
 func (*EpochPay) ProtoMessage() {}
 
 func (x *EpochPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3149,7 @@ func (x *EpochPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPay.ProtoReflect.Descriptor instead.
 func (*EpochPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochPay) GetEpoch() uint64 {
@@ -3104,14 +3220,16 @@ type SponsorPay struct {
 	// Rules 3. The start of the service that reported_ms counts.
 	ReportedFromMs int64 `protobuf:"varint,20,opt,name=reported_from_ms,json=reportedFromMs,proto3" json:"reported_from_ms,omitempty"`
 	// Rules 3. The share of the sponsor's deliveries, as time, for which other sponsors' audiences left the relay no capacity.
-	OverloadMs    uint64 `protobuf:"varint,30,opt,name=overload_ms,json=overloadMs,proto3" json:"overload_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OverloadMs uint64 `protobuf:"varint,30,opt,name=overload_ms,json=overloadMs,proto3" json:"overload_ms,omitempty"`
+	// Rules 3. One for each of the joined epochs whose receipts have outage_parts.
+	ReceiptOutages []*EpochOutage `protobuf:"bytes,31,rep,name=receipt_outages,json=receiptOutages,proto3" json:"receipt_outages,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SponsorPay) Reset() {
 	*x = SponsorPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3241,7 @@ func (x *SponsorPay) String() string {
 func (*SponsorPay) ProtoMessage() {}
 
 func (x *SponsorPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3254,7 @@ func (x *SponsorPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorPay.ProtoReflect.Descriptor instead.
 func (*SponsorPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SponsorPay) GetSponsorId() uint32 {
@@ -3216,6 +3334,13 @@ func (x *SponsorPay) GetOverloadMs() uint64 {
 	return 0
 }
 
+func (x *SponsorPay) GetReceiptOutages() []*EpochOutage {
+	if x != nil {
+		return x.ReceiptOutages
+	}
+	return nil
+}
+
 // PaySubtotal is SponsorPay.amount after the settlement of epoch.
 type PaySubtotal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3227,7 +3352,7 @@ type PaySubtotal struct {
 
 func (x *PaySubtotal) Reset() {
 	*x = PaySubtotal{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3364,7 @@ func (x *PaySubtotal) String() string {
 func (*PaySubtotal) ProtoMessage() {}
 
 func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3377,7 @@ func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaySubtotal.ProtoReflect.Descriptor instead.
 func (*PaySubtotal) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PaySubtotal) GetEpoch() uint64 {
@@ -3461,13 +3586,22 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bbatch_id\x18\x02 \x01(\x06R\abatchId\x125\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x1f.streamjury.v1.WithholdingCauseR\x05cause\x127\n" +
-	"\x06claims\x18\x04 \x03(\v2\x1f.streamjury.v1.WithholdingClaimR\x06claims\"\xb2\x01\n" +
+	"\x06claims\x18\x04 \x03(\v2\x1f.streamjury.v1.WithholdingClaimR\x06claims\"\xf0\x01\n" +
 	"\x10WithholdingClaim\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x17\n" +
 	"\aloss_ms\x18\x02 \x01(\x04R\x06lossMs\x12\x1b\n" +
 	"\toutage_ms\x18\x03 \x01(\x04R\boutageMs\x12#\n" +
 	"\rreceipt_count\x18\x04 \x01(\rR\freceiptCount\x12(\n" +
-	"\x10delivery_loss_ms\x18\x05 \x01(\x04R\x0edeliveryLossMs\"\xaf\x02\n" +
+	"\x10delivery_loss_ms\x18\x05 \x01(\x04R\x0edeliveryLossMs\x12<\n" +
+	"\foutage_parts\x18\x14 \x03(\v2\x19.streamjury.v1.OutagePartR\voutageParts\"K\n" +
+	"\n" +
+	"OutagePart\x12\x1b\n" +
+	"\toutage_ms\x18\x01 \x01(\x04R\boutageMs\x12 \n" +
+	"\fmax_total_ms\x18\x02 \x01(\x04R\n" +
+	"maxTotalMs\"T\n" +
+	"\vEpochOutage\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
+	"\x05parts\x18\x02 \x03(\v2\x19.streamjury.v1.OutagePartR\x05parts\"\xaf\x02\n" +
 	"\fPayDeduction\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3518,7 +3652,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\adown_ms\x18\x04 \x01(\x03R\x06downMs\x12\x17\n" +
 	"\acase_id\x18\x05 \x01(\x04R\x06caseId\x125\n" +
 	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\x12J\n" +
-	"\x12pending_deductions\x18\x14 \x03(\v2\x1b.streamjury.v1.PayDeductionR\x11pendingDeductions\"\xda\x03\n" +
+	"\x12pending_deductions\x18\x14 \x03(\v2\x1b.streamjury.v1.PayDeductionR\x11pendingDeductions\"\x9f\x04\n" +
 	"\n" +
 	"SponsorPay\x12\x1d\n" +
 	"\n" +
@@ -3535,7 +3669,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\tsubtotals\x18\t \x03(\v2\x1a.streamjury.v1.PaySubtotalR\tsubtotals\x12(\n" +
 	"\x10reported_from_ms\x18\x14 \x01(\x03R\x0ereportedFromMs\x12\x1f\n" +
 	"\voverload_ms\x18\x1e \x01(\x04R\n" +
-	"overloadMs\";\n" +
+	"overloadMs\x12C\n" +
+	"\x0freceipt_outages\x18\x1f \x03(\v2\x1a.streamjury.v1.EpochOutageR\x0ereceiptOutages\";\n" +
 	"\vPaySubtotal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount*M\n" +
@@ -3602,7 +3737,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -3632,15 +3767,17 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*Membership)(nil),            // 25: streamjury.v1.Membership
 	(*WithholdPay)(nil),           // 26: streamjury.v1.WithholdPay
 	(*WithholdingClaim)(nil),      // 27: streamjury.v1.WithholdingClaim
-	(*PayDeduction)(nil),          // 28: streamjury.v1.PayDeduction
-	(*ReportDeliveryQuality)(nil), // 29: streamjury.v1.ReportDeliveryQuality
-	(*DeliveryQuality)(nil),       // 30: streamjury.v1.DeliveryQuality
-	(*CourtEvent)(nil),            // 31: streamjury.v1.CourtEvent
-	(*RelayPenalties)(nil),        // 32: streamjury.v1.RelayPenalties
-	(*RelayCourtState)(nil),       // 33: streamjury.v1.RelayCourtState
-	(*EpochPay)(nil),              // 34: streamjury.v1.EpochPay
-	(*SponsorPay)(nil),            // 35: streamjury.v1.SponsorPay
-	(*PaySubtotal)(nil),           // 36: streamjury.v1.PaySubtotal
+	(*OutagePart)(nil),            // 28: streamjury.v1.OutagePart
+	(*EpochOutage)(nil),           // 29: streamjury.v1.EpochOutage
+	(*PayDeduction)(nil),          // 30: streamjury.v1.PayDeduction
+	(*ReportDeliveryQuality)(nil), // 31: streamjury.v1.ReportDeliveryQuality
+	(*DeliveryQuality)(nil),       // 32: streamjury.v1.DeliveryQuality
+	(*CourtEvent)(nil),            // 33: streamjury.v1.CourtEvent
+	(*RelayPenalties)(nil),        // 34: streamjury.v1.RelayPenalties
+	(*RelayCourtState)(nil),       // 35: streamjury.v1.RelayCourtState
+	(*EpochPay)(nil),              // 36: streamjury.v1.EpochPay
+	(*SponsorPay)(nil),            // 37: streamjury.v1.SponsorPay
+	(*PaySubtotal)(nil),           // 38: streamjury.v1.PaySubtotal
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
@@ -3679,25 +3816,28 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	13, // 33: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
 	7,  // 34: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
 	27, // 35: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
-	7,  // 36: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
-	27, // 37: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
-	30, // 38: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
-	28, // 39: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
-	29, // 40: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	28, // 41: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
-	34, // 42: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
-	13, // 43: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
-	13, // 44: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
-	35, // 45: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	28, // 46: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
-	27, // 47: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	27, // 48: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	36, // 49: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	28, // 36: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
+	28, // 37: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
+	7,  // 38: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	27, // 39: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	32, // 40: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	30, // 41: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	31, // 42: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	30, // 43: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	36, // 44: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
+	13, // 45: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
+	13, // 46: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
+	37, // 47: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	30, // 48: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
+	27, // 49: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	27, // 50: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	38, // 51: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	29, // 52: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -3711,7 +3851,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

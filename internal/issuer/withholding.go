@@ -290,7 +290,15 @@ func submitBatch(ctx context.Context, ledger claimLedger, serviceKey identity.Pr
 			return err
 		}
 		if network.GetStatus().GetEpoch() > batch.Epoch {
-			_, err = ledger.Submit(ctx, serviceKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_WithholdPay{WithholdPay: batch}})
+			submitted := batch.CloneVT()
+			if network.GetStatus().GetRulesVersion() < 3 { // Rules 2 refuse outage_parts.
+				for _, claim := range submitted.Claims {
+					if claim != nil {
+						claim.OutageParts = nil
+					}
+				}
+			}
+			_, err = ledger.Submit(ctx, serviceKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_WithholdPay{WithholdPay: submitted}})
 			if !errors.Is(err, client.ErrOutcomeUnknown) && client.GetRejectionCode(err) != apiv1.RejectionCode_REJECTION_CODE_EXPIRED {
 				return err
 			}

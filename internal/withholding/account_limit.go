@@ -47,6 +47,7 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 	type relayTotal struct {
 		lossMs, outageMs float64
 		deliveryLosses   []estimate
+		outageParts      []*apiv1.OutagePart
 	}
 	relayTotals := map[uint32]relayTotal{}
 	// More receipts than expected may have been drawn. They must not make an outage longer than they state (P8).
@@ -58,15 +59,20 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		limit := GetUsedLimit(claim) * getScale(accountTotals[claim.Account], claim.AccountLimit)
 		total := relayTotals[claim.RelayId]
 		total.lossMs += claim.LossMs * getScale(withheld, limit)
+		previousOutageMs := uint64(total.outageMs)
 		total.outageMs = min(total.outageMs+claim.OutageMs*getScale(withheld, limit), getOutageLimitMs(claim))
+		if claim.MaxRelayOutageMs > 0 {
+			total.outageParts = append(total.outageParts, &apiv1.OutagePart{OutageMs: uint64(total.outageMs) - previousOutageMs, MaxTotalMs: uint64(claim.MaxRelayOutageMs)})
+		}
 		total.deliveryLosses = append(total.deliveryLosses, estimate{claim.DeliveryLossMs * getScale(bound, limit), claim.RelativeVariance})
 		relayTotals[claim.RelayId] = total
 	}
 	for _, relay := range slices.Sorted(maps.Keys(relayTotals)) {
 		total := relayTotals[relay]
+		outageParts, _ := rules.MergeOutageParts(total.outageParts)
 		sums = append(sums, &apiv1.WithholdingClaim{
 			RelayId: relay, LossMs: uint64(total.lossMs), OutageMs: uint64(total.outageMs), ReceiptCount: uint32(len(total.deliveryLosses)),
-			DeliveryLossMs: uint64(math.Round(getLowerBound(total.deliveryLosses))),
+			DeliveryLossMs: uint64(math.Round(getLowerBound(total.deliveryLosses))), OutageParts: outageParts,
 		})
 	}
 	return sums

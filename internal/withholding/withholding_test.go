@@ -1,7 +1,6 @@
 package withholding
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/traffic"
 )
@@ -376,9 +375,8 @@ func TestDrawnReceiptsOfTwoIssuersClaimAtMostTheOutage(t *testing.T) {
 		issuer.AddReceipt(Subscription{Stream: 1, Account: account, AccountLimit: 1e9, BilledCount: 1, RightProbability: 1}, receipt)
 	}
 	claims := issuer.CloseEpochs(2)[2]
-	var violation error
-	if outageMs := SumClaims(claims[:15])[0].OutageMs + SumClaims(claims[15:])[0].OutageMs; outageMs > 60_000 {
-		violation = fmt.Errorf("outage_ms adds up to %d, expected at most 60000", outageMs)
-	}
-	expectedfailure.Require(t, "drawn-receipts-exceed-outage", violation)
+	first, second := SumClaims(claims[:15])[0], SumClaims(claims[15:])[0]
+	require.Greater(t, first.OutageMs+second.OutageMs, uint64(60_000))
+	_, outageMs := rules.MergeOutageParts(slices.Concat(first.OutageParts, second.OutageParts))
+	require.EqualValues(t, 60_000, outageMs)
 }

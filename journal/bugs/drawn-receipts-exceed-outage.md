@@ -1,6 +1,6 @@
 # Drawn receipts claim a longer outage than any of them states
 
-Status: open
+Status: fixed
 
 **Found by.** A reading of the code, while the violations in [lenient-pay-checks](lenient-pay-checks.md) were traced.
 
@@ -15,6 +15,15 @@ in ascending order, so a claim still lowers nothing and adds at most its account
 
 **Rejected option.** Scaling the claims down where they are weighed. A relay's own accounts could then use up the outage with claims that their limits cut to nothing.
 
-**What remains.** Several issuers each sum a part of the accounts, and the ledger adds those sums without a limit. A fix needs the limit in `WithholdingClaim` and in the rules.
+**Fixed for several.** Each issuer sums a part of the accounts, and the ledger added those sums without a limit. Under rules 3 a claim lists its outage in parts, each with its
+limit, and the ledger adds the parts of an epoch's batches as one issuer would (`MergeOutageParts` in internal/rules). Rules 2 still add the sums.
 
-**Tests.** `TestDrawnReceiptsClaimAtMostTheOutage` in internal/withholding passes. `TestDrawnReceiptsOfTwoIssuersClaimAtMostTheOutage` is an expected failure.
+**Rejected option.** One limit for each claim. A liar's receipt would raise it for the honest receipts of that issuer, and so add more than its account's limit.
+
+The new field first changed the digests of rules 2, because `statetest.Workload` draws the field to damage from the schema. It now draws from the fields of rules 2, and the digests hold.
+
+**Cost.** Up to 16 parts, about 200 bytes, for each claim with an outage, in the log and in the relay's recent pay. With more distinct limits, the closest two share the higher one.
+The sum can then exceed one issuer's, but not the longest outage that a receipt states. No test ran this on real processes.
+
+**Tests.** `TestDrawnReceiptsClaimAtMostTheOutage` and `TestDrawnReceiptsOfTwoIssuersClaimAtMostTheOutage` in internal/withholding,
+`TestOutagePartsLimitTheSumOfBatches` in internal/ledger/state, and `TestOutagePartsAreSubmittedOnlyUnderRules3` in internal/issuer.

@@ -75,6 +75,13 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 	if cause := batch.Cause; cause != apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS && cause != apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS {
 		return transaction.Reject(transaction.Malformed, "cause is %v, expected WITHHOLDING_CAUSE_RECEIPTS or WITHHOLDING_CAUSE_PATH_FAULTS", cause)
 	}
+	for _, claim := range batch.Claims {
+		if partCount := len(claim.OutageParts); partCount > rules.MaxOutageParts {
+			return transaction.Reject(transaction.LimitExceeded, "outage_parts of relay %d has %d elements, limit is %d", claim.RelayId, partCount, rules.MaxOutageParts)
+		} else if partCount > 0 && batch.Cause != apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS {
+			return transaction.Reject(transaction.Malformed, "cause is %v, expected WITHHOLDING_CAUSE_RECEIPTS with outage_parts", batch.Cause)
+		}
+	}
 	_, lastEpoch := s.getJoinedEpochs(batch.Epoch)
 	remembersBatch := func(r *relay) bool {
 		return slices.Contains(r.findSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
@@ -97,7 +104,7 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 		if !isRemembered {
 			pay.BatchIds, isRemembered = append(pay.BatchIds, batch.BatchId), true
 		}
-		if addClaim(pay, batch.Cause, claim); isSettled {
+		if addClaim(pay, batch, claim); isSettled {
 			deductions = append(deductions, s.deductClaims(r, r.findEpochPay(lastEpoch), pay, batch.Cause)...)
 		}
 	}
@@ -131,12 +138,31 @@ func selectClaimSum(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause) **apiv1
 	return &pay.Receipts
 }
 
-func addClaim(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause, claim *apiv1.WithholdingClaim) {
-	total := selectClaimSum(pay, cause)
+// addOutageParts records claim.OutageParts, and returns what their limits and those of epoch's earlier batches leave of claim.OutageMs.
+func addOutageParts(pay *apiv1.SponsorPay, epoch uint64, claim *apiv1.WithholdingClaim) (outageMs uint64) {
+	if len(claim.OutageParts) == 0 {
+		return claim.OutageMs
+	}
+	index := slices.IndexFunc(pay.ReceiptOutages, func(outage *apiv1.EpochOutage) bool { return outage.Epoch == epoch })
+	if index < 0 {
+		index, pay.ReceiptOutages = len(pay.ReceiptOutages), append(pay.ReceiptOutages, &apiv1.EpochOutage{Epoch: epoch})
+	}
+	outage := pay.ReceiptOutages[index]
+	parts := slices.Concat(outage.Parts, claim.OutageParts)
+	var unlimitedMs, limitedMs uint64
+	for _, part := range parts {
+		unlimitedMs = addSaturating(unlimitedMs, part.GetOutageMs())
+	}
+	outage.Parts, limitedMs = rules.MergeOutageParts(parts)
+	return subtractSaturating(claim.OutageMs, unlimitedMs-limitedMs)
+}
+
+func addClaim(pay *apiv1.SponsorPay, batch *apiv1.WithholdPay, claim *apiv1.WithholdingClaim) {
+	total := selectClaimSum(pay, batch.Cause)
 	*total = &apiv1.WithholdingClaim{
 		RelayId:        claim.RelayId,
 		LossMs:         addSaturating((*total).GetLossMs(), claim.LossMs),
-		OutageMs:       addSaturating((*total).GetOutageMs(), claim.OutageMs),
+		OutageMs:       addSaturating((*total).GetOutageMs(), addOutageParts(pay, batch.Epoch, claim)),
 		DeliveryLossMs: addSaturating((*total).GetDeliveryLossMs(), claim.DeliveryLossMs),
 		ReceiptCount:   uint32(min(uint64((*total).GetReceiptCount())+uint64(claim.ReceiptCount), math.MaxUint32)),
 	}

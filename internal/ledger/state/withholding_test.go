@@ -154,3 +154,19 @@ func TestRestrictedSponsorNeitherAccusesNorWithholds(t *testing.T) {
 		require.Contains(t, result.RejectionReason, "without the right")
 	}
 }
+
+func TestOutagePartsLimitTheSumOfBatches(t *testing.T) {
+	honest, lying := &apiv1.OutagePart{OutageMs: 36_000, MaxTotalMs: 60_000}, &apiv1.OutagePart{OutageMs: 6000, MaxTotalMs: math.MaxUint64}
+	for _, parts := range [][]*apiv1.OutagePart{{honest, honest, lying}, {lying, honest, honest}} {
+		n := launchCourtNetwork(t)
+		n.AdvanceEpochs(1)
+		for index, part := range parts {
+			batch := n.newWithholding(uint64(index+1), 0, 0)
+			batch.Claims[0].OutageMs, batch.Claims[0].OutageParts = part.OutageMs, []*apiv1.OutagePart{part}
+			n.MustSubmit(service, batch)
+			n.Network = forkNetwork(t, n.Network)
+		}
+		require.EqualValues(t, 66_000, n.getAccused().Penalties.Deductions[0].Claim.OutageMs)
+		require.EqualValues(t, positionPay/10, n.getAccused().Penalties.GetDeductedPay())
+	}
+}

@@ -44,7 +44,13 @@ var version1Fields = map[protoreflect.Name][]protowire.Number{
 
 // version3Fields lists the field numbers that rules 2 do not know.
 var version3Fields = map[protoreflect.Name][]protowire.Number{
-	"TransactionBody": {50, 51},
+	"TransactionBody":  {50, 51},
+	"WithholdingClaim": {20},
+}
+
+// IsVersion3Field reports whether rules 2 do not know field.
+func IsVersion3Field(field protoreflect.FieldDescriptor) bool {
+	return slices.Contains(version3Fields[field.ContainingMessage().Name()], field.Number())
 }
 
 // messageSchema indexes a message's fields by number, which is faster than its descriptor.
@@ -64,7 +70,7 @@ func newMessageSchema(message protoreflect.MessageDescriptor) messageSchema {
 	for index := range message.Fields().Len() {
 		descriptor := message.Fields().Get(index)
 		field := fieldSchema{descriptor: descriptor, isInVersion1: slices.Contains(version1Fields[message.Name()], descriptor.Number())}
-		field.needsVersion3 = slices.Contains(version3Fields[message.Name()], descriptor.Number())
+		field.needsVersion3 = IsVersion3Field(descriptor)
 		if descriptor.Message() != nil {
 			field.message = newMessageSchema(descriptor.Message())
 		}

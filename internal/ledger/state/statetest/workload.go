@@ -158,10 +158,16 @@ func (w *Workload) submitAction(signerKey []byte, action transaction.Action) {
 // of the schema may use.
 func (w *Workload) damageMessage(message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
-	field := fields.Get(w.random.IntN(fields.Len()))
+	var version2Fields []protoreflect.FieldDescriptor // A later field must not change a seed's history.
+	for index := range fields.Len() {
+		if !transaction.IsVersion3Field(fields.Get(index)) {
+			version2Fields = append(version2Fields, fields.Get(index))
+		}
+	}
+	field := version2Fields[w.random.IntN(len(version2Fields))]
 	switch {
 	case w.isOneIn(3):
-		number := fields.Get(fields.Len()-1).Number() + 1
+		number := version2Fields[len(version2Fields)-1].Number() + 1
 		for fields.ByNumber(number) != nil {
 			number++
 		}
