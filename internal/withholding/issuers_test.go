@@ -50,3 +50,22 @@ func TestUncountedSubscriptionsClaimTheirMeanLoss(t *testing.T) {
 	}
 	require.InDelta(t, rules.WithholdingMultiplier*epochMs/200, issuer.closeEpoch().LossMs, 2)
 }
+
+func TestCountedAndUncountedSubscriptionsClaimTheirDeliveriesOnce(t *testing.T) {
+	// The leases of 50 of 100 subscriptions expire before the epoch or in it. They return in it or after it.
+	for _, expiryTime := range []time.Duration{0, epochStart + epochLength/4} {
+		for _, returnTime := range []time.Duration{epochStart + epochLength/2, epochStart + epochLength} {
+			issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+				if expiryTime <= elapsed && elapsed <= returnTime {
+					return newSharedLoad(50, 0)
+				}
+				return newSharedLoad(100, 0)
+			})
+			issuer.addReceipts(100, 1, epochLength, newSkips(6, 600))
+			for index := range 50 {
+				issuer.epochs[2].receipts[index].MovedAt = launchTime.Add(returnTime)
+			}
+			require.InEpsilon(t, getNormalBound(epochMs/100, 1.0/6, 100), issuer.closeEpoch().DeliveryLossMs, 0.02, "expiry %s, return %s", expiryTime, returnTime)
+		}
+	}
+}

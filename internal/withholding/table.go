@@ -61,6 +61,9 @@ type epochRecord struct {
 	// peakPay is the greatest pay per epoch that each relay's positions offered at once.
 	peakPay  map[protocol.RelayID]float64
 	receipts []storedReceipt
+	// lastTickAt and lastTickSlot belong to the epoch's latest tick.
+	lastTickAt   protocol.Timestamp
+	lastTickSlot int
 	// peaks is nil until the epoch is sealed.
 	peaks map[protocol.RelayID]*peakLoad
 }
@@ -115,6 +118,7 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	}
 	previousRecord := t.epochs[epoch-1]
 	record, pay := t.openEpoch(epoch), map[protocol.RelayID]float64{}
+	record.lastTickAt, record.lastTickSlot = tick.Now, slot
 	for load := range loads {
 		record.recordStream(slot, load)
 		record.recordOtherShares(load)

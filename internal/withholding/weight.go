@@ -60,6 +60,18 @@ type peakLoad struct {
 	total Load
 }
 
+// sumMovedLoads returns each relay's load of the senders that came without a lease after movedAfter.
+func (e *epochRecord) sumMovedLoads(movedAfter protocol.Timestamp, epochMs float64) map[protocol.RelayID]Load {
+	loads := map[protocol.RelayID]Load{}
+	for _, receipt := range e.receipts {
+		if load, stream := loads[receipt.relay], e.streams[receipt.Stream]; receipt.MovedAt > movedAfter && stream != nil {
+			load.AddSubscriptions(receipt.BilledCount/receipt.probability*receipt.loss.durationMs/epochMs, stream.messagesPerEpoch)
+			loads[receipt.relay] = load
+		}
+	}
+	return loads
+}
+
 // measurePeaks returns each relay's greatest load in the epoch. The shares of the subscriptions that existed at any one
 // time then add up to at most 1, so their claims for an outage add up to at most its length (P8). Each issuer claims
 // its subscribers' part of that.
@@ -87,16 +99,15 @@ func (e *epochRecord) measurePeaks(epochMs float64) map[protocol.RelayID]*peakLo
 		}
 	}
 	// The ticks may have missed the subscriptions that came from an issuer which no longer reports.
-	movedLoads := map[protocol.RelayID]Load{}
-	for _, receipt := range e.receipts {
-		if load, stream := movedLoads[receipt.relay], e.streams[receipt.Stream]; receipt.MovedAt != 0 && stream != nil {
-			load.AddSubscriptions(receipt.BilledCount/receipt.probability*receipt.loss.durationMs/epochMs, stream.messagesPerEpoch)
-			movedLoads[receipt.relay] = load
-		}
-	}
+	movedLoads, uncountedLoads := e.sumMovedLoads(0, epochMs), e.sumMovedLoads(e.lastTickAt, epochMs)
 	peaks := make(map[protocol.RelayID]*peakLoad, len(loads))
 	for relay, ticks := range loads {
-		peak := &peakLoad{total: movedLoads[relay]}
+		// Those that came after the last tick add to the ones that it counted at this issuer.
+		moved, counted, uncounted := movedLoads[relay], ticks[e.lastTickSlot].home, uncountedLoads[relay]
+		peak := &peakLoad{total: Load{
+			max(moved.sampleWeight, counted.sampleWeight+uncounted.sampleWeight),
+			max(moved.deliveriesPerEpoch, counted.deliveriesPerEpoch+uncounted.deliveriesPerEpoch),
+		}}
 		for _, tick := range ticks {
 			peak.total = Load{max(peak.total.sampleWeight, tick.total.sampleWeight), max(peak.total.deliveriesPerEpoch, tick.total.deliveriesPerEpoch)}
 			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))

@@ -1,6 +1,6 @@
 # When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the audit and receipts.
 
@@ -12,4 +12,11 @@ Receipts withhold 988 and 1,044 of that epoch's 30,000 in two runs. They withhol
 **Cause** (read). The fix of [expired-leases-burn-allowed-loss](expired-leases-burn-allowed-loss.md) takes the greater of two loads in `measurePeaks` (internal/withholding/weight.go):
 that of the ticks, and that of the senders without a lease. The ticks showed only the connected half, so each half weighs as the whole relay, and the two claims add up to 1.7%.
 
-**Test.** test/reproductions/core/partly-expired-leases-double-loss.sh.
+**Fix.** The senders that came without a lease after the epoch's last tick add to that tick's load. `delivery_loss_ms`, which bounds the burn, then counts each lost delivery once.
+On real processes nothing was withheld.
+
+**Rejected option.** Weighing the connected subscribers' `loss_ms` against that sum too. A few of a relay's own accounts could then dilute it with improbable receipts.
+
+**Cost.** In such an epoch `loss_ms` is still too high, by half in this case. That affects only a relay which exceeds its allowed loss.
+
+**Test.** `TestCountedAndUncountedSubscriptionsClaimTheirDeliveriesOnce` in internal/withholding.
