@@ -120,7 +120,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [A reboot during a ledger outage costs a relay more than its downtime](bugs/half-open-link-is-unpaid.md)
@@ -132,7 +131,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [Subscribers that move between running issuers count twice, so a dropper keeps more pay](bugs/moved-subscribers-dilute-receipts.md)
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
-- [When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice](bugs/partly-expired-leases-double-loss.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A publisher's pause during a ledger outage pays a relay that was down](bugs/paused-publisher-pays-dead-relay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -140,8 +138,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A relay that restarts twice around a late round is unpaid for the time between](bugs/second-restart-forgets-return.md)
-- [A relay that restarts twice in a late round is unpaid for longer than it was down](bugs/second-restart-postpones-return.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
@@ -205,6 +201,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A presence report that waits through a partition pays a stopped relay](bugs/delayed-report-pays-stopped-relay.md)
 - [`subscribe` retries for ever when its token file is deleted](bugs/deleted-token-file-never-denied.md)
 - [Idle anonymous connections stop a ledger node that has 1,024 descriptors](bugs/descriptor-limit-stops-ledger.md)
+- [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
 - [Under rules 1, a dry run passes for a closed name that the import rejects](bugs/dry-run-ignores-rules-1.md)
 - [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)
 - [One pause of a relay slows its subscribers' later failover](bugs/earlier-pause-delays-failover.md)
@@ -350,6 +347,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
+- [When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice](bugs/partly-expired-leases-double-loss.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
 - [Paused nodes of a minority make `export`, `ledger backup` and `admin launch` fail](bugs/paused-minority-fails-export-and-launch.md)
 - [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
@@ -429,6 +427,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscriber never tries the second address of the issuers' host name](bugs/second-address-never-tried.md)
 - [A second issuer halves the audience that a stream admits](bugs/second-issuer-halves-audience.md)
 - [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)
+- [A relay that restarts twice around a late round is unpaid for the time between](bugs/second-restart-forgets-return.md)
+- [A relay that restarts twice in a late round is unpaid for longer than it was down](bugs/second-restart-postpones-return.md)
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
 - [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too](bugs/sentinel-without-proxy-stops-audit.md)

@@ -12,4 +12,6 @@ In that epoch receipts withhold 55% and 64% of the relay's pay in two runs, and 
 **Cause** (read). A subscriber that has moved [counts twice until its old lease ends](other-issuers-subscribers-uncounted.md); `stream show` counted 141. `measurePeaks`
 (internal/withholding/weight.go) weighs the whole epoch's receipts against that peak.
 
+**Not tried.** The first issuer would have to learn of each move, which needs a new call between issuers. Weighing against less than the peak could overstate an honest relay's loss.
+
 **Test.** test/reproductions/core/moved-subscribers-dilute-receipts.sh.
