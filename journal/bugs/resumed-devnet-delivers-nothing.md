@@ -16,3 +16,10 @@ waits.
 **Cost.** The start takes as long as the catch-up. With epochs of 10 minutes, a ledger catches up a day in 18 rounds.
 
 **Test.** `TestResumedNetworkIsReadyOnlyAfterItsCatchUp` in internal/devnet.
+
+**A suspected regression.** The reproduction later failed in its set-up under load: "the resumed devnet did not become
+ready". The fault was the script's. It took the first child of `python3` for the devnet, but `python3` was a wrapper
+with short-lived children of its own. So the first devnet was never stopped, and the second rightly exited with "another
+devnet is running". The relay's digest in /dev/shm and its `heartbeat` file were wrong guesses. With the interpreter
+called directly, the reproduction holds at 0ab2bd5. That commit and 421477e both settled about 430 epochs a second, with
+`GOMAXPROCS=2` on a loaded machine.
