@@ -63,3 +63,11 @@ func (p *Publisher) PauseRoutes() (resume func()) {
 	p.mutex.Lock()
 	return p.mutex.Unlock
 }
+
+// ListServiceStarts returns the start of each of the stream's periods of service.
+func (p *Publisher) ListServiceStarts(id StreamID) (starts []time.Time) {
+	for _, period := range p.findPublishedStream(id).listService() {
+		starts = append(starts, period.Start)
+	}
+	return starts
+}

@@ -123,27 +123,28 @@ func (l *link) setConnected(isConnected bool, redialDelay time.Duration) {
 
 func (l *link) maintainConnection(ctx context.Context) {
 	config := &l.publisher.config
-	for attempt, failedAt := 0, time.Now(); ; attempt++ {
+	for attempt, backoff := 0, time.Duration(0); ; attempt++ {
 		dialContext, cancel := context.WithTimeout(ctx, retry.GetDelay(attempt, minConnectTimeout, maxConnectTimeout))
 		dialedAt := time.Now()
 		current, err := dialSession(dialContext, l)
 		cancel()
 		if err == nil {
 			connectedAt := time.Now()
-			// A relay that kept the dial waiting was not back during the backoff.
-			l.setConnected(true, max(0, dialedAt.Sub(failedAt)-connectedAt.Sub(dialedAt)))
+			// A relay that kept the dial waiting was not back during the backoff. The scheduled backoff counts, because
+			// the elapsed time includes any pause of this process.
+			l.setConnected(true, max(0, backoff-connectedAt.Sub(dialedAt)))
 			if err = current.run(ctx); time.Since(connectedAt) > maxRetryDelay {
 				attempt = 0
 			}
 		}
-		failedAt = time.Now()
 		l.setConnected(false, 0)
 		if ctx.Err() == nil {
 			config.Logger.Debug("relay link failed", "relay", l.relayID, "error", err)
 		}
+		backoff = retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)
 		// A link whose streams are all superseded dials again only for a new stream.
 		for isWaiting := true; isWaiting; isWaiting = l.isUnused() {
-			if retry.Sleep(ctx, retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)) != nil {
+			if retry.Sleep(ctx, backoff) != nil {
 				return
 			}
 		}

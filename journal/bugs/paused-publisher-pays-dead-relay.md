@@ -1,6 +1,6 @@
 # A publisher's pause during a ledger outage pays a relay that was down
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of a relay's paid and unpaid time.
 
@@ -12,4 +12,8 @@ and the four that kept running lose that for 25 s. Without the pause, or with co
 **Cause** (read). Since commit 090b454, `maintainConnection` (publisher/link.go) credits `dialedAt.Sub(failedAt)` as the last backoff. That is the elapsed time, without a limit,
 so it includes a pause of the process.
 
-**Test.** test/reproductions/core/paused-publisher-pays-dead-relay.sh.
+**Fix.** The credit is the scheduled backoff, at most 2.5 s, less the time that the dial took. No attempt failed.
+
+**Cost.** None. The relays that kept running still lose the pay for the pause, because neither the ledger nor the publisher observed them.
+
+**Test.** `TestPauseBeforeARedialIsNotService` in publisher.
