@@ -78,6 +78,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if header.RunID == s.config.RunID || header.RunID == s.getMinorityID(generation) {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.generation, feed.followsRun, feed.hasRunEnd = generation, generation >= e.claimed, header.Type == wire.TypeRunEnd
+		feed.isRunEndWitness = feed.hasRunEnd && state.GetWitness()
 		if last := feed.publishedBeforeTakeover; state.ForkEnd == nil && generation > wire.GetGeneration(last) && feed.acknowledged < last {
 			feed.discardedUntil = max(feed.discardedUntil, last) // The run came from a peer, and may hide the superseded one.
 		}

@@ -64,6 +64,8 @@ type feed struct {
 
 	// isWitness means that the relay has forgotten no run, and has no message above election.head.
 	isWitness bool
+	// isRunEndWitness means that the relay has shown this run's RunEnd as a witness. A copy from a peer makes no witness.
+	isRunEndWitness bool
 	// isUnassigned means that the relay's last answer was NOT_ASSIGNED.
 	isUnassigned bool
 	// hasFailedAttach means that the relay's last answer, on any connection, was a refusal or invalid.

@@ -309,11 +309,11 @@ func (s *Stream) End(now time.Time, cause error) {
 	}
 }
 
-// HasEnded reports whether, after End, every relay has acknowledged the RunEnd, apart from those that the run never
+// HasEnded reports whether, after End, every relay has acknowledged the RunEnd as a witness, apart from those that the run never
 // reached. One that is restarting must get it too, to show it to the next publisher.
 func (s *Stream) HasEnded() bool {
 	return s.phase == phaseStopped || !s.isChangingRoute() && s.countFeeds(func(feed *feed) bool {
-		return !feed.hasRunEnd && (feed.state != feedDisconnected || len(feed.service) > 0)
+		return !feed.isRunEndWitness && (feed.state != feedDisconnected || len(feed.service) > 0)
 	}) == 0
 }
 

@@ -92,3 +92,21 @@ func TestCleanRestartIsNoGapIfASlowRelayFollowsItsPeer(t *testing.T) {
 	second.publishConfirmed("b")
 	require.Equal(t, []string{"a", "b"}, w.readStream(4, wire.Position{}))
 }
+
+func TestEndReachesARestartedRelayThatHasItFromAPeer(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishConfirmed("a")
+	first.disconnectRelays(4)
+	w.restartRelays(4)
+	first.End(w.now, errClosed)
+	w.waitUntil(first.IsEndStored)
+	w.copyFrames(0, 4)
+	w.relays[4].isWitness = false // Only a publisher's frame makes a witness.
+	first.connectRelays(4)
+	first.closeCleanly()
+
+	head := w.relays[0].latest.GetHead()
+	w.startPublisher().publishConfirmed("b")
+	require.Equal(t, []string{"b"}, w.readStream(0, head))
+}

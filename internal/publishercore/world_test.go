@@ -50,6 +50,9 @@ type modelRelay struct {
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
 	if !r.isRefusing && !r.hasLeft {
 		r.log.Append(header, frame, protocol.NewTimestamp(header.GetPublishTime()))
+		if header.GetRun() == r.latest.GetRun() { // A duplicate counts too.
+			r.isWitness, r.mayHaveForgotten = true, false
+		}
 	}
 	isOtherRun := header.GetRun() != r.latest.GetRun()
 	if header.Type == wire.TypeBatch && header.Previous.Sequence == r.gapAfter && header.FirstSequence <= r.gapEnd {
