@@ -132,7 +132,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Subscribers that move between running issuers count twice, so a dropper keeps more pay](bugs/moved-subscribers-dilute-receipts.md)
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
-- [A publisher's pause during a ledger outage pays a relay that was down](bugs/paused-publisher-pays-dead-relay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
@@ -352,6 +351,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Paused nodes of a minority make `export`, `ledger backup` and `admin launch` fail](bugs/paused-minority-fails-export-and-launch.md)
 - [`ledger status` reports an outage beside one paused node](bugs/paused-node-fails-ledger-status.md)
 - [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
+- [A publisher's pause during a ledger outage pays a relay that was down](bugs/paused-publisher-pays-dead-relay.md)
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
@@ -420,6 +420,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The history checker's partitions missed a node, and its clone of a new member could not start](bugs/reused-process-id-defeats-partition.md)
 - [A node that returns to the second release exits if its last snapshot came from a peer](bugs/rollback-opens-transferred-snapshot.md)
 - [A rolling restart passes a wrong step of all clocks on to the ledger](bugs/rolling-restart-follows-wrong-clocks.md)
+- [A clean restart of the publisher just after a relay's restart reports a possible gap](bugs/run-end-from-peer-leaves-no-witness.md)
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
 - [`ledger salvage` fails on a full disk, and modifies the only copy](bugs/salvage-needs-writable-disk.md)
