@@ -114,7 +114,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
-- [A relay that died in a ledger outage delays the refund of a stream that is closed later](bugs/closed-stream-refund-waits-for-dead-relay.md)
 - [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
@@ -175,6 +174,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Confirmed messages are unreadable when a stream closes before an issuer has its new service key](bugs/closed-after-service-key-change-loses-messages.md)
 - [The publisher of a closed stream takes over a new stream of that name](bugs/closed-publisher-takes-reused-name.md)
 - [A ledger outage is unpaid if the stream closes just after it](bugs/closed-stream-outage-unpaid.md)
+- [A relay that died in a ledger outage delays the refund of a stream that is closed later](bugs/closed-stream-refund-waits-for-dead-relay.md)
 - [A leaving relay could never withdraw if its streams closed after a verdict of downtime](bugs/closed-stream-renews-notice-for-ever.md)
 - [A closed stream ends early, without confirmed messages or a gap](bugs/closed-stream-silent-loss.md)
 - [A closed stream ends without its last confirmed messages, and without a gap](bugs/closed-stream-silent-tail.md)

@@ -79,7 +79,15 @@ func (s *State) expireUnreportedService(served *stream) {
 	})
 }
 
-// awaitsReportOf reports whether a closed stream keeps its deposit for one more settlement.
+// sumUnreportedPay returns the most that reports can still charge a closed stream.
+func (s *State) sumUnreportedPay(closed *stream) (amount uint64) {
+	for _, unreported := range closed.UnreportedService {
+		amount = addSaturating(amount, s.computeMaxPay(unreported.Price, s.countUnobservedMs(unreported.Period.StartMs, unreported.Period.EndMs)))
+	}
+	return amount
+}
+
+// awaitsReportOf reports whether a closed stream keeps the pay for unreported service for one more settlement.
 func (s *State) awaitsReportOf(closed *stream) bool {
 	s.expireUnreportedService(closed)
 	return len(closed.UnreportedService) > 0 && s.awaitsServiceReports()

@@ -71,12 +71,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	for _, late := range builder.latePays {
 		s.moveLatePay(late)
 	}
-	hasUndecidedTime := s.findUndecidedStreams()
-	for _, charged := range s.liveStreams {
-		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING && !s.awaitsReportOf(charged) && !hasUndecidedTime[charged.Record.Id] {
-			s.refundDeposit(charged)
-		}
-	}
+	s.refundClosedStreams()
 
 	settlement := &apiv1.Settlement{
 		Epoch:        s.header.Epoch,

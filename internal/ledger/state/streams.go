@@ -172,9 +172,8 @@ func (s *State) stopStream(closed *stream) {
 
 func (s *State) refundDeposit(closed *stream) {
 	record, owner := closed.Record, lookUp(s.sponsors, closed.Record.SponsorId)
-	s.creditAccount(owner.Key, record.Deposit)
-	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_REFUND, record.Deposit, newDepositHolding(owner, record.Id), newBalanceHolding(owner.Key))
-	record.Status, record.Refund, record.Deposit = apiv1.StreamStatus_STREAM_STATUS_CLOSED, record.Deposit, 0
+	s.refundAmount(closed, record.Deposit)
+	record.Status = apiv1.StreamStatus_STREAM_STATUS_CLOSED
 	closed.UnreportedService, closed.FormerPublisherKeys = nil, nil
 	s.totals.liveStreamCount--
 	s.liveStreamCounts[closed.getPublisherKey()]--

@@ -192,15 +192,15 @@ func (s *State) sumUndecidedMs(r *relay) (undecidedMs int64) {
 	return undecidedMs
 }
 
-// findUndecidedStreams returns the IDs of the streams whose deposits may still have to pay undecided time.
-func (s *State) findUndecidedStreams() map[uint32]bool {
-	streamIDs := map[uint32]bool{}
+// sumUndecidedPay returns, by stream ID, the most that each deposit may still have to pay for undecided time.
+func (s *State) sumUndecidedPay() map[uint32]uint64 {
+	amounts := map[uint32]uint64{}
 	for _, r := range s.relays {
 		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 			for _, held := range undecided.Streams {
-				streamIDs[held.StreamId] = true
+				amounts[held.StreamId] = addSaturating(amounts[held.StreamId], s.computeMaxPay(held.Price, undecided.Period.EndMs-undecided.Period.StartMs))
 			}
 		}
 	}
-	return streamIDs
+	return amounts
 }

@@ -1,0 +1,57 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+)
+
+func TestClosedStreamKeepsOnlyThePayForUndecidedTime(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runLedgerOutage(network, time.Minute)
+	runOutage(network, 2*epochLength, 1)
+	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+	runOutage(network, epochLength, 1)
+	require.EqualValues(t, 10+2+1, network.GetStream(1).Deposit, "an interval, a round and the rounding")
+	require.NoError(t, network.CheckInvariants())
+	runOutage(network, 4*epochLength, 1)
+	require.Equal(t, 1<<30-network.GetStream(1).TotalPaid, network.GetStream(1).Refund)
+	require.NoError(t, network.CheckInvariants())
+}
+
+func TestClosedStreamKeepsOnlyThePayForUnreportedService(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runLedgerOutage(network, epochLength-10*time.Second)
+	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+	network.AdvanceEpochs(1)
+	require.EqualValues(t, 5*(590+1), network.GetStream(1).Deposit)
+	require.NoError(t, network.CheckInvariants())
+}
+
+// After the first refund, all of the undecided and the unreported time turns out to be service.
+func TestPartialRefundCausesNoShortfall(t *testing.T) {
+	for _, payPerEpoch := range []uint64{3000, 3001, 3499, 4777, 5999, 1_000_003} {
+		for _, outage := range []time.Duration{time.Minute, epochLength - 70*time.Second, epochLength - 6*time.Second} {
+			network := populateAndLaunch(statetest.NewNetwork(t, epochLength), 5, newOrder("quotes", 5, payPerEpoch, 1<<30))
+			runLedgerOutage(network, outage)
+			openTime := min(time.Minute, epochLength-outage-2*time.Second)
+			runOutage(network, openTime, 1)
+			network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+			runOutage(network, epochLength-outage-openTime, 1)
+			settled := network.GetStream(1).CloneVT()
+			require.Positive(t, settled.Refund)
+			reportDowntime(network, nil, network.GetTime(), network.GetTime())
+			reportAllService(t, network)
+			network.AdvanceEpochs(1)
+			closed := network.GetStream(1)
+			require.Equal(t, apiv1.StreamStatus_STREAM_STATUS_CLOSED, closed.Status)
+			require.Greater(t, closed.TotalPaid, settled.TotalPaid)
+			require.Zero(t, closed.TotalShortfall, "pay_per_epoch %d, outage %v", payPerEpoch, outage)
+			require.NoError(t, network.CheckInvariants())
+		}
+	}
+}
