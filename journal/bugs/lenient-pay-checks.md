@@ -139,3 +139,10 @@ with a short deposit, both corrected: a slashed relay's share of carried time st
   Before that commit too, a stopped relay's time could be paid as carried service in the epoch of its return. No check requires a closed stream's refund.
 - `TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode` fails without the probe, but passes if the probe takes 30 s instead of 0.5 s. The tests of internal/view also pass without the early end of
   `proveLag`'s query, and without the immediate keepalive after an update.
+
+Both are now stricter.
+
+- `attributeExcusedMs` is a second bound beside `sumMaxExcusedTime`; as a replacement it passed time that was charged twice. Carried service beyond the previous epoch's uncharged time must go to a relay that held a position on that stream at its stop and has returned,
+  within three epochs, once, and for at most the time that it ran from one interval before the ledger's fault. `TestCarriedServiceAfterALongStopNeedsThatRelaysExcusedTime` has eight planted violations, of which seven passed before.
+  The two older limits remain: the previous epoch's uncharged time includes stops, and the checker requires no refund.
+- internal/view/first_keepalive_test.go measures a return's first keepalive in simulated time. It fails with a probe of 30 s, without the early end of the query, and without the keepalive after an update.

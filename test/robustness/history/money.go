@@ -142,7 +142,8 @@ func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.S
 func checkUnobservedTime(h *History, report reportFunc) {
 	var unobservedMs, outageMs int64
 	reportedMs := map[uint32]int64{}
-	undecidedMs := map[uint32]int64{}
+	// recentMs is the part of undecidedMs that needs no long stop to explain it.
+	undecidedMs, recentMs, attributedMs := map[uint32]int64{}, map[uint32]int64{}, map[streamOutage]int64{}
 	for _, settlement := range h.ListSettlements() {
 		unobservedMs += settlement.GetUnobservedMs()
 		if limit := h.sumMaxUnobservedTime(h.getEpochInterval(settlement)); settlement.GetUnobservedMs() > limit.Milliseconds() {
@@ -151,10 +152,12 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		for _, charge := range settlement.GetCharges() {
 			id := charge.GetStreamId()
 			reportedMs[id] += charge.GetReportedServiceMs()
-			if carriedMs := charge.GetCarriedServiceMs(); carriedMs > 0 && carriedMs > undecidedMs[id] {
-				report("epoch %d has the charge {%v}, but earlier epochs left only %d ms open", settlement.GetEpoch(), charge, undecidedMs[id])
+			carriedMs, excusedMs := charge.GetCarriedServiceMs(), h.attributeExcusedMs(settlement, charge, recentMs[id], attributedMs)
+			if openMs := min(undecidedMs[id], recentMs[id]+excusedMs); carriedMs > 0 && carriedMs > openMs {
+				report("epoch %d has the charge {%v}, but earlier epochs left only %d ms open", settlement.GetEpoch(), charge, openMs)
 			}
-			undecidedMs[id] -= charge.GetCarriedServiceMs()
+			undecidedMs[id] -= carriedMs
+			recentMs[id] -= carriedMs - excusedMs
 			if terms := h.Streams[id]; reportedMs[id] > int64(terms.RelayCount)*unobservedMs || (reportedMs[id] > 0 && !terms.HasPublisher) {
 				report("until epoch %d, stream %+v has reported_service_ms %d for unobserved_ms %d", settlement.GetEpoch(), terms, reportedMs[id], unobservedMs)
 			}
@@ -162,8 +165,11 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		for id := range h.Streams {
 			if settlement.GetUnobservedMs() == 0 { // Only an outage lets a silence within the grace span a whole epoch.
 				undecidedMs[id] = min(undecidedMs[id], h.sumMaxExcusedTime(h.getEpochInterval(settlement)).Milliseconds())
+				recentMs[id] = 0
 			}
-			undecidedMs[id] += h.computeUnchargedMs(settlement, id)
+			unchargedMs := h.computeUnchargedMs(settlement, id)
+			undecidedMs[id] += unchargedMs
+			recentMs[id] += unchargedMs
 		}
 		epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
 		for _, outage := range slices.Concat(h.LedgerOutages, h.RestoreOutages) {
