@@ -57,6 +57,27 @@ func TestSmallestSeatEjectsARelayThatForwardsNothing(t *testing.T) {
 	}
 }
 
+func TestSilenceWatchCountsWhileTheRelayHoldsItsStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeStream    func(*apiv1.AuditStream)
+		expectsEjection bool
+	}{
+		"last subscriber left": {func(stream *apiv1.AuditStream) { stream.SubscriberCount = 0 }, true},
+		"stream reassigned":    {func(stream *apiv1.AuditStream) { stream.StreamId++ }, false},
+		"service key replaced": {func(stream *apiv1.AuditStream) { stream.ServiceKey = []byte{1} }, false},
+	} {
+		model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true}, subscriberCount: 1}}, 1)
+		model.observeStep = func() {
+			if model.now > testEpochLength/2 {
+				model.target = nil
+				test.changeStream(model.getTarget().Streams[0])
+			}
+		}
+		ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages))
+		require.Equal(t, test.expectsEjection, isEjecting, "%s: %v", name, ballot)
+	}
+}
+
 func TestSilenceWatchFindsNoFaultOfAnHonestRelay(t *testing.T) {
 	longest := rules.GetExcusedOutage(testEpochLength)
 	for name, position := range map[string]modelPosition{

@@ -265,7 +265,7 @@ func (e *engine) verifySample(now time.Time, audited *suspect, sample *Sample) {
 		if len(audited.unverified) < maxQueuedSamples {
 			audited.unverified = append(audited.unverified, sample)
 		}
-	case !hasDowntime || !audited.isAbsent && audited.hasStream(sample.Stream):
+	case !hasDowntime || audited.owesSample(sample):
 		audited.allowances.recordDeliveries(now, unreportedGrowth*audited.deliveries)
 		audited.addEvidence(sample, e.config.EpochLength)
 		e.judgeSample(now, audited, sample)

@@ -129,7 +129,21 @@ func sumRateChanges(previous, current *apiv1.AuditTarget) (sum float64) {
 
 // hasStream reports whether the relay must still accept a ticket that was ordered for stream.
 func (s *suspect) hasStream(stream *apiv1.AuditStream) bool {
-	return slices.ContainsFunc(s.streams, func(current *apiv1.AuditStream) bool {
+	return containsStream(s.streams, stream)
+}
+
+// owesSample reports whether a target from after sample confirms its downtime. A silence watch needs only the relay's
+// position, not its subscribers: it outlasts many subscriptions, and a seat that discards one watch must abstain.
+func (s *suspect) owesSample(sample *Sample) bool {
+	streams := s.streams
+	if sample.window.isWatch {
+		streams = s.target.GetStreams()
+	}
+	return !s.isAbsent && containsStream(streams, sample.Stream)
+}
+
+func containsStream(streams []*apiv1.AuditStream, stream *apiv1.AuditStream) bool {
+	return slices.ContainsFunc(streams, func(current *apiv1.AuditStream) bool {
 		return current.GetStreamId() == stream.GetStreamId() && slices.Equal(current.GetServiceKey(), stream.GetServiceKey())
 	})
 }
