@@ -20,4 +20,7 @@ sponsors or relays would fund it, and changes what they were promised.
 that, without a bound. A relay may not, a sponsor may not, and an account's balance changes only by its own transactions. A treasury that the genesis fills, or the burned fees, would only postpone the
 fault, and the former reaches no existing network. Colluders could also drain either by going absent. One of those promises must change, which is a decision on who funds the court.
 
+**Independent check**, by reasoning. The argument holds for unboundedly many cases. It does not cover seats that stay unpaid after the treasury has filled, nor an
+interrupted case with only flags, whose seats `settleCase` pays nothing from a full treasury. No fix of either was tried.
+
 **Script.** [jurors-unpaid-with-empty-treasury.sh](../../test/reproductions/core/jurors-unpaid-with-empty-treasury.sh)

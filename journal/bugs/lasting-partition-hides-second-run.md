@@ -33,5 +33,9 @@ So until a packet of X arrives, a message is confirmed that the subscriber neith
 - A relay keeps the proofs of 16 runs. Whoever replays 16 later ones displaces it.
 - If both runs start in the same sixteenth of a second, neither supersedes the other at the exchange. A subscription that starts after it reports nothing.
 - Relays and subscribers of the second release neither send nor read the proofs.
+- A consumer that resumes with `--after` once the partition has ended gets no gap, because the hidden run's sequence is below its own.
+- The stream is [closed during the partition](closure-hides-second-run.md).
+
+An independent check found the last two on real processes, and could not break the argument for the time of the partition.
 
 **Test.** `TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently` in internal/publishercore is an expected failure.

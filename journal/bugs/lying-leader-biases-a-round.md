@@ -54,4 +54,5 @@ The argument uses no property of Raft, of the signature or of the signed message
 | Echo the seal, and sign after all echoes or a timeout | Holds only without 2. An unsigned echo also cannot tell a lying leader from a follower that has diverged, so one bad release could stop the beacon |
 | Let relays countersign the seal | Breaks 1, at the time when dead relays must be replaced |
 
-The design's fault model has ledger nodes that do not lie, and within it all four hold.
+The design's fault model has ledger nodes that do not lie, and within it all four hold. A second independent check, by reasoning, could not break this argument. It noted one more premise:
+a member can copy its state, which a trusted hardware counter would prevent.

@@ -25,4 +25,4 @@ had one that stalled for 55 s. web/subscriber/test/handshake_queue.test.ts tests
 **What remains.** The failover still takes several of Chromium's delays of 1 to 5 s, and not a second. A page would have to avoid the failed
 handshakes, as by redialing a dead relay only after it has answered an HTTP request. A `no-cors` request cannot tell that answer from a proxy's error page. Not tried.
 
-**Test.** None for what remains. One run with a single page of 30 subscriptions and no added delay resumed within 4 s.
+**Test.** test/reproductions/clients/page-starves-after-second-relay-fails.sh shows what remains. In one run 7 of 30 subscriptions took over 3 s, and none in the control.
