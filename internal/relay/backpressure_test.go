@@ -50,8 +50,21 @@ func TestBackupRetainsARecentBurstThatNobodyHasRequested(t *testing.T) {
 	batches := f.startPublisher(0).publishMebibytes(32)
 	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
 	f.advanceClock(testEpochLength)
-	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes <= 8<<20+(256<<20-s.HistoryBytes)/16 })
+	// The burst stays reclaimable if the relay has seen this reader's socket blocked.
+	f.waitUntil(0, func(s relay.Statistics) bool { return isWithinRepairHistory(s.HistoryBytes - s.ReclaimableBytes) })
 }
+
+func TestBackupEvictsAnOldBurstThatNobodyHasRequested(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.startPublisher(0).publishMebibytes(32)
+	require.False(t, isWithinRepairHistory(f.servers[0].GetStatistics().HistoryBytes))
+	f.advanceClock(testEpochLength)
+	f.waitUntil(0, func(s relay.Statistics) bool { return isWithinRepairHistory(s.HistoryBytes) })
+}
+
+// isWithinRepairHistory applies the default limits to a relay's only stream.
+func isWithinRepairHistory(byteCount int) bool { return byteCount <= 8<<20+(256<<20-byteCount)/16 }
 
 // publishToSlowReader expects that subscriber gets every batch, and returns how often the relay asked for backpressure.
 func (p *publisherClient) publishToSlowReader(subscriber *client, mebibyteCount int) (pausedCount int) {

@@ -30,3 +30,6 @@ the stream resumes at the oldest batch, and so gets more and shorter gaps. A bac
 **Tests.** `TestBacklogOutlastsTheReconnectTimeInFreeMemory` and `TestBatchesBelowTheCursorOfABlockedReaderAreRetained` in internal/relay.
 `TestBacklogOfADepartedReaderIsEvicted` required an eviction that nothing needed. It now requires that the backlog stops counting at the same time, that another
 stream gets the memory, and that the backlog is then evicted. `TestBacklogOutlastsItsReadersConnection` leaves reclaimable batches out of its last bound.
+
+**Changed test.** `TestBackupRetainsARecentBurstThatNobodyHasRequested` failed once under load. It required the eviction of a burst that its reader had fetched, which now stays
+reclaimable if that reader was slow. It now bounds the bytes that are not reclaimable, and `TestBackupEvictsAnOldBurstThatNobodyHasRequested` requires the eviction without a reader.
