@@ -113,6 +113,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
+- [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [`stream close` leaves an imported stream open if a closed one has its decomposed name](bugs/close-misses-imported-stream.md)
 - [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
