@@ -21,7 +21,7 @@ type streamCommands struct {
 	Import streamImportCommand `cmd:"" help:"Create and fund the streams of a CSV file. Repeating the command adds nothing."`
 	TopUp  streamTopUpCommand  `cmd:"" help:"Add money to a stream's deposit."`
 	Update streamUpdateCommand `cmd:"" help:"Change the pay, relay count, deadline, declared rate or publisher of streams."`
-	Close  streamCloseCommand  `cmd:"" help:"Stop streams and free their names. The next settlement refunds the rest of their deposits."`
+	Close  streamCloseCommand  `cmd:"" help:"Stop streams and free their names. The next settlement refunds what relays can no longer earn."`
 	List   streamListCommand   `cmd:"" help:"List streams with their health, their deposits and how long these last."`
 	Show   streamShowCommand   `cmd:"" help:"Show one stream and its relays."`
 	URL    streamURLCommand    `cmd:"" name:"url" help:"Print the URL that subscribers need."`
