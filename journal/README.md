@@ -400,6 +400,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher's restart soon after a burst makes a relay pay for loss within its 1%](bugs/restart-after-burst-burns-allowed-loss.md)
 - [A relay that has restarted no longer announces a second run](bugs/restart-hides-second-run.md)
 - [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
+- [The test of jurors' restarts forbade an honest second flag](bugs/restart-test-forbids-second-flag.md)
 - [After one relay's restart, `--latest` starts with an outdated message](bugs/restarted-relay-gives-outdated-latest.md)
 - [The guide's restore as root still locks out the service user](bugs/restore-as-root-locks-out-the-node.md)
 - [One wrong clock makes `ledger restore` select an abandoned lineage](bugs/restore-clock-outranks-later-lineage.md)

@@ -106,7 +106,14 @@ func TestJurorsResumeAfterARestartInEachPhaseAndVoteOnce(t *testing.T) {
 	restartRelays(n.relays[1:], audit)
 
 	verdict := n.waitForCase("the dropper is ejected", dropper, isEjection)
-	require.Len(t, verdict.Flags, 1)
+	// The dropper's other peers audit it too, and may add a flag with their own evidence.
+	require.EqualValues(t, n.relays[1].ID, verdict.Flags[0].FlaggerId)
+	hasFlagged := map[uint32]bool{verdict.Flags[0].FlaggerId: true}
+	for _, flag := range verdict.Flags[1:] {
+		require.False(t, hasFlagged[flag.FlaggerId], "flagger %d", flag.FlaggerId)
+		require.Positive(t, flag.GetAccusation().GetSamples().GetSampleCount(), "flagger %d", flag.FlaggerId)
+		hasFlagged[flag.FlaggerId] = true
+	}
 	for _, panel := range verdict.Panels {
 		hasVoted := map[uint32]bool{}
 		for _, vote := range panel.Votes {
