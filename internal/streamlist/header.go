@@ -35,11 +35,13 @@ func newIntegerColumn(name string, isRequired bool, limit uint64, assign func(*a
 	}}
 }
 
+var nameColumn = &column{"name", true, func(order *apiv1.StreamOrder, value cell) error {
+	order.Settings.Name = NormalizeName(output.UnescapeFormulas(value.text))
+	return nil
+}}
+
 var knownColumns = []*column{
-	{"name", true, func(order *apiv1.StreamOrder, value cell) error {
-		order.Settings.Name = NormalizeName(output.UnescapeFormulas(value.text))
-		return nil
-	}},
+	nameColumn,
 	newIntegerColumn("pay_per_epoch", true, math.MaxInt64, func(o *apiv1.StreamOrder, n uint64) { o.Settings.PayPerEpoch = n }),
 	newIntegerColumn("funding", true, math.MaxInt64, func(o *apiv1.StreamOrder, n uint64) { o.TotalFunding = n }),
 	newIntegerColumn("relay_count", false, math.MaxUint32, func(o *apiv1.StreamOrder, n uint64) { o.Settings.RelayCount = uint32(n) }),

@@ -20,9 +20,8 @@ var (
 	ambiguousPattern = regexp.MustCompile(`^\+?\d{1,3}[.,]\d{3}$`)
 	numberPattern    = regexp.MustCompile(`^\d[\d., ]*[A-Za-z]{0,2}$`)
 	// settingPattern matches a number in any format and within any text, and a key with any prefix or length.
-	settingPattern     = regexp.MustCompile(`\p{Nd}|[[:xdigit:]]{32}`)
-	digitGroupsPattern = regexp.MustCompile(`^\+?\d{1,3},\d{3}(?:\.\d+)?$`)
-	nonDigitPattern    = regexp.MustCompile(`\D`)
+	settingPattern  = regexp.MustCompile(`\p{Nd}|[[:xdigit:]]{32}`)
+	nonDigitPattern = regexp.MustCompile(`\D`)
 )
 
 // parseInteger accepts digit grouping and a fraction of zeros. "5.000" and "5,000" are five or five thousand

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -110,7 +109,7 @@ func (l *layout) parseRow(cells []string, defaults *apiv1.StreamSettings) (*apiv
 			}
 		}
 	}
-	if err := l.checkSplitNumbers(cells); err != nil {
+	if err := l.checkSplitNumbers(cells, order); err != nil {
 		return nil, err
 	}
 	if name := strings.ToLower(strings.TrimSuffix(order.Settings.Name, ":")); name == "total" || name == "totals" || name == "grand total" || name == "sum" {
@@ -120,34 +119,6 @@ func (l *layout) parseRow(cells []string, defaults *apiv1.StreamSettings) (*apiv
 		return nil, errors.New("publisher_key is missing; add that column, or pass --publisher or --publisher-key")
 	}
 	return order, state.ValidateStreamSettings(order.Settings)
-}
-
-// checkSplitNumbers refuses a setting whose unquoted thousands separator may have shifted the following cells. Adjacent
-// values such as 300,900 are common, so it needs further evidence of a shift.
-func (l *layout) checkSplitNumbers(cells []string) error {
-	if l.separator != ',' {
-		return nil
-	}
-	// Both describe the columns after index. A join moves each of their cells one column to the left.
-	hasNumericNote, canShift := false, true
-	for index := min(len(cells), len(l.columns)) - 2; index >= 0; index-- {
-		current, next, nextText := l.columns[index], l.columns[index+1], strings.TrimSpace(cells[index+1])
-		hasNumericNote = hasNumericNote || next == nil && wholeNumberPattern.MatchString(nextText)
-		canShift = canShift && (next == nil || !next.isRequired || index+2 < len(cells) && strings.TrimSpace(cells[index+2]) != "")
-		joined := cells[index] + "," + nextText
-		if !slices.Contains(knownColumns, current) || current.name == "name" || !digitGroupsPattern.MatchString(joined) {
-			continue
-		}
-		if nextText[0] == '0' || canShift && hasNumericNote {
-			return fmt.Errorf("%s: %.40q may be one number or two cells; write digits only, or separate the columns with semicolons", current.name, joined)
-		}
-		if canShift && len(cells) > l.cellCount {
-			return fmt.Errorf("%s: %.40q may be one number, because the row has %d cells and another line has %d; "+
-				"write it as digits only or, if it is two values, give every line the same number of commas",
-				current.name, joined, len(cells), l.cellCount)
-		}
-	}
-	return nil
 }
 
 // findMinCellCount returns the number of cells in the shortest row of a comma-separated body, blank rows aside.
