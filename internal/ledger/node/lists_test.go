@@ -41,3 +41,27 @@ func TestStreamsAreSortedPagedAndFoundAsUsersExpect(t *testing.T) {
 		require.Len(t, found.Streams, 1, query)
 	}
 }
+
+func TestPagesByAddressHoldEachRelayOnceAcrossAnUpdate(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	var relays []ledgertest.Relay
+	for _, address := range []string{"127.0.0.2:1", "127.0.0.3:1", "127.0.0.4:1", "127.0.0.5:1"} {
+		relays = append(relays, cluster.AddRelay(address, 1000))
+	}
+	request := &apiv1.ListRelaysRequest{Order: apiv1.RelaySort_RELAY_SORT_ADDRESS, Page: &apiv1.Page{Size: 2}}
+	var listedIDs []uint32
+	for listedIDs == nil || request.Page.Token != "" {
+		page, err := cluster.Client.ListRelays(cluster.NewContext(), request)
+		require.NoError(t, err)
+		request.Page.Token = page.NextPageToken
+		if listedIDs == nil {
+			cluster.Submit(relays[0].OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: 1, Address: "127.0.0.9:1"}))
+			cluster.Submit(relays[3].OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: 4, Address: "127.0.0.1:1"}))
+		}
+		for _, relay := range page.Relays {
+			listedIDs = append(listedIDs, relay.Id)
+		}
+	}
+	require.ElementsMatch(t, []uint32{1, 2, 3, 4}, listedIDs)
+}

@@ -29,6 +29,8 @@ type sortKey struct {
 	Text   string `json:"text,omitempty"`
 	// Revision is nonzero for a key that counts down with time. It changes when anything else changes the key.
 	Revision uint64 `json:"revision,omitempty"`
+	// isImmutable is true if no element's key can change between two requests.
+	isImmutable bool
 }
 
 type sortedElement struct {
@@ -84,10 +86,10 @@ func findAbsentElements(elements []sortedElement, isListed map[uint32]bool) []so
 
 // newPageBoundary describes a list whose first unlisted element is elements[end]. isListed covers the later ones,
 // and those that have left the filter, which may return to it.
-// Time and settlements can reorder all numeric keys at once, so only an order by text can rely on the last key.
+// Time, settlements and updates reorder the elements, so only an order by immutable keys can rely on the last key.
 func newPageBoundary(elements []sortedElement, end int, isListed map[uint32]bool) (boundary pageBoundary) {
 	start := end
-	if elements[end].Text == "" {
+	if !elements[end].isImmutable {
 		overlap := slices.DeleteFunc(slices.Clone(elements[end:]), func(element sortedElement) bool { return !isListed[element.ID] })
 		absent := findAbsentElements(elements, isListed)
 		if boundary.listedIDs = encodeElementIDs(absent, overlap, elements[:end]); len(boundary.listedIDs) <= maxIDSetBytes {

@@ -150,7 +150,7 @@ func getStreamSortKey(request *apiv1.ListStreamsRequest, stream figures.Stream) 
 	case apiv1.StreamSort_STREAM_SORT_URGENCY:
 		key.Number, key.Revision = stream.GetUrgencyRank(), stream.GetRunwayRevision()
 	case apiv1.StreamSort_STREAM_SORT_NAME:
-		key.Text = strings.ToLower(stream.Record.Settings.Name)
+		key.Text, key.isImmutable = strings.ToLower(stream.Record.Settings.Name), true
 	case apiv1.StreamSort_STREAM_SORT_SERVING_RELAYS:
 		key.Number = uint64(stream.CountServingRelays())
 	case apiv1.StreamSort_STREAM_SORT_PAY:
