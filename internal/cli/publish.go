@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/streamlist"
 	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/publisher"
 )
@@ -31,7 +28,6 @@ func (c *publishCommand) Validate() error { return wire.ValidateSubject(c.Subjec
 // Run succeeds only when a majority of the stream's relays has confirmed every line that it read.
 func (c *publishCommand) Run(s *session) error {
 	signal.Ignore(syscall.SIGPIPE) // A closed log must not discard the lines that were read.
-	c.Stream = streamlist.NormalizeName(c.Stream)
 	sender, err := c.openPublisher(s)
 	if err != nil {
 		return err
@@ -99,11 +95,12 @@ func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error)
 	if err != nil {
 		return nil, err
 	}
-	config := publisher.Config{Ledger: ledger, Key: key, StreamNames: []string{c.Stream}, Logger: s.newLogger()}
-	if c.DataDirectory != "" {
-		// Each stream has a directory of its own, so that one configuration serves several publish commands at once.
-		digest := sha256.Sum256(fmt.Append(nil, ledger.NetworkID(), key.Public(), c.Stream))
-		config.StateDirectory = filepath.Join(c.DataDirectory, fmt.Sprintf("stream-%x", digest[:8]))
+	if c.Stream, err = c.resolveName(s, ledger, key); err != nil {
+		return nil, err
+	}
+	config := publisher.Config{
+		Ledger: ledger, Key: key, StreamNames: []string{c.Stream}, Logger: s.newLogger(),
+		StateDirectory: c.getStateDirectory(ledger, key.Public(), c.Stream),
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
 	defer cancel()

@@ -5,7 +5,6 @@ import (
 
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/keyfile"
-	"github.com/streamjury/streamjury/internal/streamlist"
 )
 
 type tokenClaimFlags struct {
@@ -72,11 +71,12 @@ func (c *sponsorTokenCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	for index, name := range c.Streams {
-		c.Streams[index] = streamlist.NormalizeName(name)
+	var names []string
+	for _, name := range c.Streams { // Without the ledger, either candidate may be the selected stream.
+		names = append(names, listNameCandidates(name)...)
 	}
 	token, err := issuer.NewToken(secret, issuer.Claims{
-		Subject: c.Subject, Streams: c.Streams, Expiry: time.Now().Add(c.Lifetime), WithholdingLimit: c.WithholdingLimit,
+		Subject: c.Subject, Streams: names, Expiry: time.Now().Add(c.Lifetime), WithholdingLimit: c.WithholdingLimit,
 		Issuer: c.TokenIssuer, Audience: c.TokenAudience,
 	})
 	if err != nil {

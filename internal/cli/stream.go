@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -12,7 +11,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/streamlist"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -31,20 +29,17 @@ func isStreamOpen(stream *apiv1.Stream) bool {
 	return stream.GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN
 }
 
-// findStream normalizes name only if no stream has it, open or closed, so that a closure never changes what name selects.
 func (f sponsorSelector) findStream(s *session, name string) (*apiv1.Stream, error) {
 	sponsorID, err := f.findSponsorID(s)
 	if err != nil {
 		return nil, err
 	}
 	return query(s, func(ledger *client.Client, ctx context.Context, name string) (*apiv1.Stream, error) {
-		normalized := streamlist.NormalizeName(name)
-		if name != normalized { // The API accepts any form.
-			if stream, err := ledger.GetStreamByName(ctx, sponsorID, name); !errors.Is(err, client.ErrNotFound) {
-				return stream, err
-			}
+		name, err := resolveStreamName(name, func(name string) (bool, error) { return hasStream(ctx, ledger, sponsorID, name) })
+		if err != nil {
+			return nil, err
 		}
-		return ledger.GetStreamByName(ctx, sponsorID, normalized)
+		return ledger.GetStreamByName(ctx, sponsorID, name)
 	}, name)
 }
 

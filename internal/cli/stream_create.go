@@ -86,8 +86,6 @@ func (c *streamCreateCommand) Run(s *session) error {
 	return s.printChangedStream(uint32(ids[0]))
 }
 
-// resolveName returns the name to order. It refuses a new stream that c.Name would not select afterwards, or whose name
-// an open stream has in another Unicode form.
 func (c *streamCreateCommand) resolveName(s *session, sponsorKey identity.PublicKey) (string, error) {
 	if utf8.RuneCountInString(c.Name) == len(c.Name) { // ASCII has no decomposed form.
 		return c.Name, nil
@@ -96,21 +94,7 @@ func (c *streamCreateCommand) resolveName(s *session, sponsorKey identity.Public
 	if err != nil && !errors.Is(err, client.ErrNotFound) { // The order's rejection names an unregistered sponsor.
 		return "", err
 	}
-	normalized := streamlist.NormalizeName(c.Name)
-	switch exact := streams[c.Name]; {
-	case isStreamOpen(exact):
-		return c.Name, nil
-	case exact != nil && c.Name != normalized:
-		return "", newUsageError("the name %+q selects the closed stream %d: use its composed Unicode form %q", c.Name, exact.Id, normalized)
-	case isStreamOpen(streams[normalized]):
-		return normalized, nil
-	}
-	for name, stream := range streams {
-		if isStreamOpen(stream) && streamlist.NormalizeName(name) == normalized {
-			return "", newUsageError("the name %+q may mean the open stream %+q: copy that name from `stream list`, or choose another", c.Name, name)
-		}
-	}
-	return normalized, nil
+	return newStreamNameIndex(streams).resolveOrderName(c.Name)
 }
 
 type streamImportCommand struct {
@@ -226,8 +210,11 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			openNamesByCell[streamlist.NormalizeName(strings.TrimSpace(name))] = name
 		}
 	}
-	plan := new(importPlan)
+	plan, nameIndex := new(importPlan), newStreamNameIndex(existing)
 	for _, order := range orders {
+		if order.Settings.Name, err = nameIndex.resolveOrderName(order.Settings.Name); err != nil {
+			return nil, err
+		}
 		stream := existing[order.Settings.Name]
 		if isRepeat, err := state.CheckOrderAgainstNewest(network.Status.GetRulesVersion(), stream, order); err != nil {
 			return nil, err

@@ -11,7 +11,6 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
-	"github.com/streamjury/streamjury/internal/streamlist"
 )
 
 // ownStreamsSelector selects any number of the signing sponsor's streams.
@@ -36,12 +35,9 @@ func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.Public
 	if err != nil {
 		return nil, err
 	}
-	isNamed := make(map[string]bool, len(f.Names))
+	isNamed, nameIndex := make(map[string]bool, len(f.Names)), newStreamNameIndex(streams)
 	for _, name := range f.Names {
-		if streams[name] == nil {
-			name = streamlist.NormalizeName(name)
-		}
-		if streams[name] == nil {
+		if name = nameIndex.resolveName(name); streams[name] == nil {
 			return nil, fmt.Errorf("%w: stream named %q", client.ErrNotFound, name)
 		} else if !skipsClosed && streams[name].Status != apiv1.StreamStatus_STREAM_STATUS_OPEN {
 			return nil, transaction.Reject(transaction.WrongState, "stream %q is closed", name)

@@ -35,8 +35,10 @@ func newIntegerColumn(name string, isRequired bool, limit uint64, assign func(*a
 	}}
 }
 
+func parseName(text string) string { return output.UnescapeFormulas(strings.TrimSpace(text)) }
+
 var nameColumn = &column{"name", true, func(order *apiv1.StreamOrder, value cell) error {
-	order.Settings.Name = NormalizeName(output.UnescapeFormulas(value.text))
+	order.Settings.Name = NormalizeName(parseName(value.text))
 	return nil
 }}
 

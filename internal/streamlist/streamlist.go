@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -22,6 +23,7 @@ import (
 const MaxFileSize = 64 << 20
 
 // Parse returns one order for each row. An optional column that is missing or empty takes its value from defaults.
+// Each name keeps the file's Unicode form; its normalized form is valid and unique.
 func Parse(content []byte, defaults *apiv1.StreamSettings) (orders []*apiv1.StreamOrder, warnings []string, err error) {
 	content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	lineNumber := 0
@@ -65,6 +67,7 @@ func parseRows(layout *layout, body []byte, defaults *apiv1.StreamSettings) ([]*
 			return nil, fmt.Errorf("line %d: name %q is already on line %d", line, order.Settings.Name, firstLine)
 		}
 		lineByName[order.Settings.Name] = line
+		order.Settings.Name = parseName(cells[slices.Index(layout.columns, nameColumn)])
 		orders = append(orders, order)
 		amountRows = append(amountRows, amountRow{SumRow{line, order.Settings.Name}, amounts{order.Settings.PayPerEpoch, order.TotalFunding}, line > previousLine+1})
 		previousLine, _ = rows.FieldPos(len(cells) - 1)

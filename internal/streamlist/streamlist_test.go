@@ -81,7 +81,7 @@ func TestVariantsGiveTheSameOrders(t *testing.T) {
 		require.NoError(t, err, name)
 		var summary []string
 		for _, order := range orders {
-			summary = append(summary, fmt.Sprintf("%s %d %d %d", order.Settings.Name, order.Settings.PayPerEpoch, order.TotalFunding, order.Settings.RelayCount))
+			summary = append(summary, fmt.Sprintf("%s %d %d %d", streamlist.NormalizeName(order.Settings.Name), order.Settings.PayPerEpoch, order.TotalFunding, order.Settings.RelayCount))
 		}
 		assert.Equal(t, []string{"quotes 5000 1500000 7", "Zürich 300 900 5"}, summary, name)
 	}

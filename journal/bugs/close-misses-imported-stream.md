@@ -1,6 +1,6 @@
 # `stream close` leaves an imported stream open if a closed one has its decomposed name
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the ledger and the commands.
 
@@ -10,4 +10,12 @@ and the new stream stays open. With that name alone it is rejected with "stream 
 **Cause** (read). Since [repeated-close-takes-normalized-name](repeated-close-takes-normalized-name.md), the name keeps selecting the closed stream. `stream create` therefore refuses it,
 but `planImport` sees only the normalized name, and compares it only with open streams.
 
-**Test.** test/reproductions/tools/close-misses-imported-stream.sh.
+`publish` and `sponsor token` always normalized too. They could not name a stream with a decomposed name, and took its composed namesake if there was one.
+
+**Fix.** Every command resolves a name with `resolveStreamName` (internal/cli), and `stream create` and `stream import` share `resolveOrderName`. A row can now name an open stream with a decomposed name.
+Both commands refuse a decomposed name while both forms are open, because an earlier release's run of the same order funded the composed one.
+
+**Cost.** For a decomposed name `publish` asks the ledger. Without the ledger it repeats the choice that its state directory shows, after 2 s more if that is the composed form.
+`sponsor token` has no ledger, so its token for a decomposed name admits to both forms.
+
+**Test.** `TestImportResolvesANameAsOtherCommandsDo`, `TestPublishResolvesANameAsOtherCommandsDo` and `TestTokenCoversEveryStreamThatItsNameMaySelect` in internal/cli.

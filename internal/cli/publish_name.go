@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/streamlist"
+)
+
+// cachedNameTimeout is how long publish waits for the ledger before it resolves a name as an earlier run did.
+const cachedNameTimeout = 2 * time.Second
+
+// getStateDirectory gives each stream a directory of its own, so that one configuration serves several publish commands at once.
+func (c *publishCommand) getStateDirectory(ledger *client.Client, key identity.PublicKey, name string) string {
+	if c.DataDirectory == "" {
+		return ""
+	}
+	digest := sha256.Sum256(fmt.Append(nil, ledger.NetworkID(), key, name))
+	return filepath.Join(c.DataDirectory, fmt.Sprintf("stream-%x", digest[:8]))
+}
+
+// resolveName works without the ledger after an earlier run, whose state directory records the resolved name.
+func (c *publishCommand) resolveName(s *session, ledger *client.Client, key identity.PrivateKey) (string, error) {
+	hasStateDirectory := func(name string) bool {
+		_, err := os.Stat(c.getStateDirectory(ledger, key.Public(), name))
+		return err == nil
+	}
+	return resolveStreamName(c.Stream, func(name string) (bool, error) {
+		if hasStateDirectory(name) {
+			return true, nil
+		}
+		timeout, isCached := s.Timeout, hasStateDirectory(streamlist.NormalizeName(name))
+		if isCached {
+			timeout = min(timeout, cachedNameTimeout)
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, timeout)
+		defer cancel()
+		authenticated, err := ledger.CloneWithKey(key) // Anonymous callers cannot exhaust the capacity for this key.
+		if err != nil {
+			return false, err
+		}
+		defer authenticated.Close()
+		exists, err := hasSponsorStream(ctx, authenticated, key.Public(), name)
+		if err != nil && (!isCached || s.ctx.Err() != nil) {
+			return false, fmt.Errorf("look up stream %+q: %w", name, err)
+		}
+		return exists, nil
+	})
+}
+
+// hasSponsorStream is hasStream for the sponsor to which publisherKey belongs.
+func hasSponsorStream(ctx context.Context, ledger *client.Client, publisherKey identity.PublicKey, name string) (bool, error) {
+	page, err := ledger.ListStreams(ctx, &apiv1.ListStreamsRequest{PublisherKey: publisherKey.Bytes(), Page: &apiv1.Page{Size: 1}})
+	if err != nil || len(page.Streams) == 0 {
+		return false, err
+	}
+	return hasStream(ctx, ledger, protocol.SponsorID(page.Streams[0].SponsorId), name)
+}
