@@ -115,7 +115,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
-- [`stream close` leaves an imported stream open if a closed one has its decomposed name](bugs/close-misses-imported-stream.md)
 - [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
@@ -125,7 +124,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [A reboot during a ledger outage costs a relay more than its downtime](bugs/half-open-link-is-unpaid.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
-- [An import reads an unquoted `1,50,000` as 1](bugs/import-splits-irregular-digit-groups.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
@@ -162,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An accused honest relay whose streams closed got no others, and its case and held pay stayed](bugs/accused-relay-never-gets-streams.md)
 - [An added issuer doubles a stream's audience for three epochs, so a dropper keeps half of its pay](bugs/added-issuer-dilutes-receipts.md)
 - [A slow reader loses its backlog when an added relay becomes its primary](bugs/added-relay-drops-backlog.md)
+- [Pages of relays by address omit or repeat a relay whose address changes](bugs/address-pages-skip-relay.md)
 - [Idle anonymous connections exclude funded callers from every node](bugs/anonymous-connections-exclude-admin.md)
 - [A running relay loses pay if its positions change just after a ledger outage](bugs/assignment-after-ledger-outage-is-unpaid.md)
 - [An auditor that is short of CPU blames the relay for lateness](bugs/auditor-short-of-cpu.md)
@@ -174,6 +173,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The catch-up after a long ledger outage used up open cases' voting periods](bugs/catch-up-consumes-voting-period.md)
 - [Claims named `Streams`, `EXP` or `AUD` replace `streams`, `exp` and `aud`](bugs/claim-names-ignore-case.md)
 - [`Client.Close` leaves its connection open when a call is running](bugs/client-close-leaks-connections.md)
+- [`stream close` leaves an imported stream open if a closed one has its decomposed name](bugs/close-misses-imported-stream.md)
 - [A subscriber loses all that followed a move or a new publisher key, if the stream then closes](bugs/closed-after-key-change-silent-loss.md)
 - [Restarted relays end a closed stream as complete](bugs/closed-after-restarts-silent-loss.md)
 - [Confirmed messages are unreadable when a stream closes before an issuer has its new service key](bugs/closed-after-service-key-change-loses-messages.md)
@@ -259,6 +259,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
 - [Under rules 1, a declared rate passes the dry run and stops the import part-way](bugs/import-misses-rules-1-column.md)
 - [An import with a bad row passes its dry run, spends money and exits with 3](bugs/import-partial-on-foreign-publisher.md)
+- [An import reads an unquoted `1,50,000` as 1](bugs/import-splits-irregular-digit-groups.md)
 - [A relay that knows of a move confirms a second run on the previous route](bugs/informed-relay-confirms-outdated-route.md)
 - [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)
 - [Ctrl-C makes `ledger restore` fork a running ledger](bugs/interrupt-skips-restore-guard.md)
