@@ -111,7 +111,7 @@ class Network:
         settings |= {"data_directory": f"{name}.data", "monitor_address": self.get_address(name, 9400)}
         self.write_file(f"{name}.toml", "".join(f'{key} = "{value}"\n' for key, value in settings.items()))
 
-    def start_network(self, epoch_s: int, relay_count: int, has_sentinel: bool = True) -> None:
+    def start_network(self, epoch_s: int, relay_count: int, has_sentinel: bool = True, capacity: int = 0) -> None:
         """Starts three ledger nodes, one sponsor daemon and relays of equal stake. It does not launch the network."""
         for name in ("admin", "sponsor", "service", "owner", *LEDGER_NODES):
             self.generate_key(name)
@@ -135,15 +135,16 @@ class Network:
                           **{f"{role}_listen_address": address for role, address in services.items()})
         self.start_daemons("sponsor1")
         for relay_id in range(1, relay_count + 1):
-            self.join_relay(relay_id)
+            self.join_relay(relay_id, capacity=capacity)
         self.wait_until_ready("sponsor1", *[f"relay{relay_id}" for relay_id in range(1, relay_count + 1)])
 
-    def join_relay(self, relay_id: int, stake: int = 100000) -> None:
+    def join_relay(self, relay_id: int, stake: int = 100000, capacity: int = 0) -> None:
         name = f"relay{relay_id}"
         self.generate_key(name)
         self.write_config(name, node_key=f"{name}.key", listen_address=self.get_address(name, 7200))
         proof = self.run_command("relay", "proof", "--node-key", f"{name}.key", "--owner", self.keys["owner"])
-        self.run_command("relay", "join", "--owner-key", "owner.key", "--proof", proof, "--address", self.get_address(name, 7200), "--stake", stake)
+        self.run_command("relay", "join", "--owner-key", "owner.key", "--proof", proof, "--address", self.get_address(name, 7200), "--stake", stake,
+                         *(["--capacity", capacity] if capacity else []))
         self.start_daemons(name)
 
     def launch_network(self) -> float:
