@@ -128,6 +128,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
+- [Other subscribers' live backups leave no room for a failover](bugs/live-backups-block-failover.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [Subscribers that move between running issuers count twice, so a dropper keeps more pay](bugs/moved-subscribers-dilute-receipts.md)
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
