@@ -1,0 +1,17 @@
+# One unreadable block in `archive/` keeps a ledger node from ever starting
+
+Status: open
+
+**Found by** an independent test of the operator's tools, on real processes.
+
+**Symptom.** One stored byte in the last block of an archive table changes on Btrfs, which reports that as `EIO`, like a bad sector. The node exits at
+every start with "could not read footer", although docs/replication.md says that it rebuilds a damaged archive. Commit a889453 rebuilds it.
+
+With the block in the middle of a table, the node stays ready and logs nothing, and the queries that need the block fail on it, also after restarts.
+The same byte, changed through the file, causes a rebuild.
+
+**Cause** (read). Since [full-disk-hangs-rebuild](full-disk-hangs-rebuild.md), `reportBackgroundError` makes every error but Pebble's corruption fatal, and
+`archive.Open` removes nothing after a fatal error. `getValue` and `scan` return an `EIO` without marking the archive as damaged.
+[unreadable-block-stops-node](unreadable-block-stops-node.md) covered only the log and the snapshot.
+
+**Test.** test/reproductions/tools/unreadable-archive-stops-node.sh.
