@@ -81,7 +81,7 @@ trials: build
 scenarios: build
 	@scenarios/run-all $(SCENARIOS)
 
-# Runs the scripts of open bugs as expected failures. Needs root, iproute2, nftables, jq and python3. BUGS selects scripts.
+# Runs the scripts of open bugs as expected failures. Needs root, iproute2, nftables, btrfs-progs, jq and python3. BUGS selects scripts.
 known-bugs: build
 	cd web/subscriber && npm ci && npm run build
 	@test/reproductions/run $(BUGS)

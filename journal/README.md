@@ -145,6 +145,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
+- [One unreadable block in `archive/` keeps a ledger node from ever starting](bugs/unreadable-archive-stops-node.md)
 
 ### Not reproduced
 
