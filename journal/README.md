@@ -113,7 +113,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
-- [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
@@ -122,7 +121,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
-- [A reboot during a ledger outage costs a relay more than its downtime](bugs/half-open-link-is-unpaid.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
@@ -170,6 +168,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A backup cannot be written to a USB disk](bugs/backup-needs-hard-links.md)
 - [One reset of a backup's connection loses the backlog while the primary is unreachable](bugs/backup-reset-drops-backlog.md)
 - [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
+- [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
 - [A slow page slows the publisher](bugs/busy-page-slows-publisher.md)
 - [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)
 - [The catch-up after a long ledger outage used up open cases' voting periods](bugs/catch-up-consumes-voting-period.md)
@@ -248,6 +247,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With unreachable relays, a gap stalls a subscriber for over a minute](bugs/gap-report-stall.md)
 - [One wrong clock at `genesis create` stopped the new ledger](bugs/genesis-clock-stops-ledger.md)
 - [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
+- [A reboot during a ledger outage costs a relay more than its downtime](bugs/half-open-link-is-unpaid.md)
 - [A subscription that awaits a payload key never ends when its stream closes](bugs/hang-at-close-awaiting-key.md)
 - [A reproduction that crashes counts as showing its bug](bugs/harness-failure-counts-as-bug.md)
 - [A verdict suspends a relay after its partition has ended](bugs/healed-relay-is-suspended.md)

@@ -71,3 +71,10 @@ func (p *Publisher) ListServiceStarts(id StreamID) (starts []time.Time) {
 	}
 	return starts
 }
+
+// SimulatePause acts as if the process had not run for the last duration.
+func (p *Publisher) SimulatePause(duration time.Duration) {
+	p.pauses.mutex.Lock()
+	defer p.pauses.mutex.Unlock()
+	p.pauses.heartbeatAt, p.pauses.pauses = time.Now().Add(-duration), nil
+}

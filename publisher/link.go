@@ -10,7 +10,9 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/transport"
 )
 
 const (
@@ -123,25 +125,28 @@ func (l *link) setConnected(isConnected bool, redialDelay time.Duration) {
 
 func (l *link) maintainConnection(ctx context.Context) {
 	config := &l.publisher.config
-	for attempt, backoff := 0, time.Duration(0); ; attempt++ {
+	redial := publishercore.Redial{ProbeInterval: transport.RedialInterval}
+	for attempt := 0; ; attempt++ {
 		dialContext, cancel := context.WithTimeout(ctx, retry.GetDelay(attempt, minConnectTimeout, maxConnectTimeout))
 		dialedAt := time.Now()
 		current, err := dialSession(dialContext, l)
 		cancel()
 		if err == nil {
 			connectedAt := time.Now()
-			// A relay that kept the dial waiting was not back during the backoff. The scheduled backoff counts, because
-			// the elapsed time includes any pause of this process.
-			l.setConnected(true, max(0, backoff-connectedAt.Sub(dialedAt)))
+			l.setConnected(true, redial.GetDelay(connectedAt.Sub(dialedAt)))
 			if err = current.run(ctx); time.Since(connectedAt) > maxRetryDelay {
 				attempt = 0
 			}
+			redial.RecordDisconnect(current.getSilence())
+		} else {
+			redial.RecordFailedDial(time.Since(dialedAt))
 		}
 		l.setConnected(false, 0)
 		if ctx.Err() == nil {
 			config.Logger.Debug("relay link failed", "relay", l.relayID, "error", err)
 		}
-		backoff = retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)
+		backoff := retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)
+		redial.RecordBackoff(backoff)
 		// A link whose streams are all superseded dials again only for a new stream.
 		for isWaiting := true; isWaiting; isWaiting = l.isUnused() {
 			if retry.Sleep(ctx, backoff) != nil {

@@ -47,3 +47,14 @@ func TestPauseBeforeARedialIsNotService(t *testing.T) {
 	n.ledger.WaitUntil("every relay serves after the pause", func() bool { return sender.CountServiceAfter(n.stream, resumedAt) >= relayCount })
 	require.LessOrEqual(t, resumedAt.Sub(slices.MaxFunc(sender.ListServiceStarts(n.stream), time.Time.Compare)), maxBackoff)
 }
+
+func TestAckAfterAPauseIsNoEvidenceOfServiceInIt(t *testing.T) {
+	n := startNetwork(t)
+	sender := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(sender, "a"))
+	resumedAt := time.Now()
+	sender.SimulatePause(time.Hour)
+	require.NoError(t, n.publishConfirmed(sender, "b"))
+	n.ledger.WaitUntil("every relay serves after the pause", func() bool { return sender.CountServiceAfter(n.stream, resumedAt) >= relayCount })
+	require.False(t, slices.MinFunc(sender.ListServiceStarts(n.stream), time.Time.Compare).Before(resumedAt))
+}

@@ -115,6 +115,7 @@ type Publisher struct {
 	budget      *publishercore.Budget
 	relayClocks relayClocks
 	batcher     batcher
+	pauses      pauseTracker
 
 	// openedAt is when Open was called.
 	openedAt time.Time
@@ -199,6 +200,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	p.tasks.Go(func() { p.followRoutes(snapshot) })
 	p.tasks.Go(func() { p.sendReplacedSecrets(snapshot) })
 	p.tasks.Go(p.watchLiveness)
+	p.tasks.Go(func() { p.pauses.run(p.lifetime) })
 	p.tasks.Go(p.reportRates)
 	p.tasks.Go(p.reportService)
 	return p, nil

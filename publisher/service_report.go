@@ -149,7 +149,7 @@ func (s *stream) keepFormerService(route publishercore.Route) {
 
 func (s *stream) listService() (periods []publishercore.ServicePeriod) {
 	s.applyEvent(func(time.Time) { periods = append(s.core.ListService(), s.formerService...) })
-	return periods
+	return s.publisher.pauses.subtractPauses(periods)
 }
 
 func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords {

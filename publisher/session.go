@@ -100,6 +100,12 @@ func (s *session) checkLiveness() {
 	}
 }
 
+func (s *session) getSilence() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.liveness.GetSilence(time.Now())
+}
+
 func (s *session) writeFrames(ctx context.Context) error {
 	for {
 		select {

@@ -143,6 +143,9 @@ func (s *Stream) attachFeed(now time.Time, feed *feed) {
 // retryFeed starts over with a relay that refused the stream, or that discards its frames.
 func (s *Stream) retryFeed(now time.Time, feed *feed) {
 	if (feed.isActive || !feed.isAttached()) && (feed.isAwaitingAttach() || feed.isAwaitingAck()) && !now.Before(feed.retryAt) {
+		if feed.isAwaitingAck() {
+			feed.redialDelay = getRetransmissionWait(ProgressTimeout + LivenessInterval)
+		}
 		s.attachFeed(now, feed)
 	}
 }

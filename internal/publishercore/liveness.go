@@ -10,18 +10,28 @@ import (
 type Liveness struct {
 	// unansweredSince is the time of the first write after the last read; zero when there is none.
 	unansweredSince time.Time
-	hasPinged       bool
+	// firstWriteAt is unansweredSince before Check postponed it.
+	firstWriteAt time.Time
+	hasPinged    bool
 }
 
 // RecordWrite notes that a write starts.
 func (l *Liveness) RecordWrite(now time.Time) {
 	if l.unansweredSince.IsZero() {
-		l.unansweredSince = now
+		l.unansweredSince, l.firstWriteAt = now, now
 	}
 }
 
 // RecordRead notes a frame from the relay.
 func (l *Liveness) RecordRead() { *l = Liveness{} }
+
+// GetSilence returns the time for which a write has been unanswered.
+func (l *Liveness) GetSilence(now time.Time) time.Duration {
+	if l.unansweredSince.IsZero() {
+		return 0
+	}
+	return now.Sub(l.firstWriteAt)
+}
 
 // LivenessInterval is the period of Liveness.Check.
 const LivenessInterval = ProgressTimeout / 5

@@ -42,3 +42,15 @@ func TestServiceAfterAReconnectionIncludesTheRedialDelay(t *testing.T) {
 		require.WithinDuration(t, periods[0].End.Add(expectedGap), periods[1].Start, 10*time.Millisecond, "delay %v", delay)
 	}
 }
+
+func TestServiceAfterARepeatedAttachIncludesTheRetransmissionWait(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed("a")
+	p.links[0].isSilent = true
+	p.publishConfirmed("b")
+	w.advanceTime(3 * time.Second)
+	p.links[0].isSilent = false
+	w.waitUntil(func() bool { return len(p.ListService()) > relayCount })
+	require.WithinDuration(t, w.now.Add(-3100*time.Millisecond), p.ListService()[1].Start, stepDuration)
+}

@@ -35,8 +35,8 @@ func ResolveDial(dial DialFunc) DialFunc {
 	}
 }
 
-// redialInterval is the time between the overlapping attempts of one dial.
-const redialInterval = time.Second
+// RedialInterval is the time between the overlapping attempts of one dial.
+const RedialInterval = time.Second
 
 // OverlapDials starts a new attempt beside the first for as long as that one is unanswered, and returns the first
 // result. TCP doubles the time between its SYNs, so a single attempt would outlast a partition by as long again. Each
@@ -64,7 +64,7 @@ func OverlapDials(dial DialFunc) DialFunc {
 			}
 		}
 		go runAttempt(ctx)
-		for ticks := time.Tick(redialInterval); ; {
+		for ticks := time.Tick(RedialInterval); ; {
 			select {
 			case first := <-results:
 				return first.socket, first.err
@@ -72,7 +72,7 @@ func OverlapDials(dial DialFunc) DialFunc {
 				return nil, &net.OpError{Op: "dial", Net: network, Err: fmt.Errorf("no answer from %s: %w", address, ctx.Err())}
 			case <-ticks:
 				attempt, cancelAttempt := context.WithCancel(ctx)
-				time.AfterFunc(redialInterval, cancelAttempt)
+				time.AfterFunc(RedialInterval, cancelAttempt)
 				go runAttempt(attempt)
 			}
 		}

@@ -1,6 +1,6 @@
 # An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [paused-publisher-pays-dead-relay](paused-publisher-pays-dead-relay.md).
 
@@ -12,6 +12,11 @@ paid it for all but 0.4 s. Without the pause, each of 48 streams left it unpaid 
 **Cause** (read). The relay's last `Ack` waits in the publisher's socket. `recordService` (internal/publishercore) ends the service period at the time when that `Ack` is read,
 so the period includes the pause. Usually `retryFeed` runs first and ends the period. The earlier fix covers only the start of the next period.
 
-**Not tried.** Starting a new period when the last evidence is older than the longest interval between two answers to a running publisher.
+**Fix.** The publisher finds its own pauses of 5 s or more by the gaps in a timer, and subtracts them from every period that it reports (publisher/service_pause.go). No order of
+goroutines after the pause matters. That also covers a relay that was paused or cut off meanwhile.
 
-**Test.** test/reproductions/core/buffered-ack-pays-dead-relay.sh.
+**Rejected option.** Starting a new period after a long gap between two answers. An idle stream's gap is `T/20`, and a slow link lengthens it.
+
+**Cost.** Relays that kept running lose the pay for such a pause on idle streams too, as they did on busy ones. A shorter pause still counts as service.
+
+**Test.** `TestAckAfterAPauseIsNoEvidenceOfServiceInIt` and `TestPauseTrackerSubtractsOnlyLongPauses` in publisher.
