@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -61,6 +62,31 @@ func TestBackupEvictsAnOldBurstThatNobodyHasRequested(t *testing.T) {
 	require.False(t, isWithinRepairHistory(f.servers[0].GetStatistics().HistoryBytes))
 	f.advanceClock(testEpochLength)
 	f.waitUntil(0, func(s relay.Statistics) bool { return isWithinRepairHistory(s.HistoryBytes) })
+}
+
+// No reader here can block its socket, because each is sent at most two small batches.
+func TestOldBurstIsEvictedBesideAReaderThatKeepsUp(t *testing.T) {
+	t.Parallel()
+	for _, start := range []apiv1.Start{apiv1.Start_START_NEW, apiv1.Start_START_AFTER} {
+		t.Run(start.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, 1)
+			publisher := f.startPublisher(0)
+			burstEnd := base + protocol.Sequence(len(publisher.publishMebibytes(32)))
+			backlog := publisher.publishBatches(1)
+			subscriber := f.subscribeAt(0, &apiv1.SetMode{Start: start, AfterSequence: uint64(burstEnd)})
+			if start == apiv1.Start_START_AFTER {
+				subscriber.expectFrames(backlog...)
+			}
+			subscriber.expectFrames(publisher.publishBatches(1)...)
+			f.waitForConnectionCheck()
+			require.False(t, isWithinRepairHistory(f.servers[0].GetStatistics().HistoryBytes))
+			f.advanceClock(pastRecentTime)
+			f.waitUntil(0, func(s relay.Statistics) bool {
+				return isWithinRepairHistory(s.HistoryBytes) && s.SubscriptionCount == 1
+			})
+		})
+	}
 }
 
 // isWithinRepairHistory applies the default limits to a relay's only stream.

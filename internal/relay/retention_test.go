@@ -154,16 +154,20 @@ func TestBatchesThatAReaderDiscardsAfterAKeyChangeAreRetained(t *testing.T) {
 	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
 }
 
+// waitForConnectionCheck lets a ticket expire, which shows that relay 0 has checked its connections.
+func (f *fixture) waitForConnectionCheck() {
+	expiring := f.subscribeAs(0, f.issueTicket(identity.GenerateKey(), 1, time.Second), repairOnly)
+	f.advanceClock(time.Second)
+	expiring.expectClose(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED)
+}
+
 func TestBatchesBelowTheCursorOfABlockedReaderAreRetained(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: smallHistoryBytes}))
 	publisher, subscriber := f.startPublisher(0), f.subscribeWithSmallBuffer(false)
 	batches := publisher.publishMebibytes(7)
 	subscriber.expectFrames(batches[:len(batches)/3]...)
-	// The expiry of this ticket shows that the relay has checked its connections.
-	expiring := f.subscribeAs(0, f.issueTicket(identity.GenerateKey(), 1, time.Second), repairOnly)
-	f.advanceClock(time.Second)
-	expiring.expectClose(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED)
+	f.waitForConnectionCheck()
 	f.advanceClockBeside(publisher, pastRecentTime)
 	publisher.publishAndTrim()
 	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)

@@ -33,4 +33,7 @@ stream gets the memory, and that the backlog is then evicted. `TestBacklogOutlas
 
 **Changed test.** `TestBackupRetainsARecentBurstThatNobodyHasRequested` failed once under load. It required the eviction of a burst that its reader had fetched, which now stays
 reclaimable if that reader was slow. It now bounds the bytes that are not reclaimable, and `TestBackupEvictsAnOldBurstThatNobodyHasRequested` requires the eviction without a reader.
-An independent check found the pair less strict: it caught five of seven planted faults, and the old test all. Nothing requires the eviction beside a reader that was never blocked.
+An independent check found the pair less strict: it caught five of seven planted faults, and the old test all. Nothing required the eviction beside a reader that was never blocked.
+`TestOldBurstIsEvictedBesideAReaderThatKeepsUp` now does. The three tests caught all of nine planted faults. Only the new one caught these five: a backlog is recorded for any
+subscriber, for any live one, at the start of a feed, at a replayed batch, or at a live batch. The others were: every old batch is reclaimable, batches stay recent for the retention
+time, `MaxBytes` is ignored, and a feed's cursor is never published. The change's author planted these, so they are no independent check.
