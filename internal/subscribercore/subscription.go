@@ -43,6 +43,7 @@ type Subscription struct {
 	// heardAt is the arrival of the last frame on any link, and repairedAt that of the last repaired batch.
 	heardAt, repairedAt time.Time
 	isPaused, hasEnded  bool
+	reportedGap         reportedGap
 	counters            Counters
 	actions             []Action
 }
@@ -135,7 +136,11 @@ func (s *Subscription) pollDeadline(dueAt time.Time) bool {
 	return true
 }
 
-func (s *Subscription) emitAction(action Action) { s.actions = append(s.actions, action) }
+func (s *Subscription) emitAction(action Action) {
+	if s.reportedGap.admitAction(&action) {
+		s.actions = append(s.actions, action)
+	}
+}
 
 func (s *Subscription) tickLinks() {
 	for _, relay := range slices.Clone(s.relays) {

@@ -7,6 +7,7 @@ import type { Mode } from "./link_event.js";
 import { LossState } from "./loss.js";
 import { OrderState } from "./order.js";
 import type { LinkedRelay, RelayState } from "./relays.js";
+import { ReportedGap } from "./reported_gap.js";
 import { StartState } from "./start.js";
 
 export interface CoreConfig {
@@ -39,6 +40,7 @@ export class Core {
   end: { closedAt: Time; progressAt: Time } | undefined;
   isPaused = false;
   hasEnded = false;
+  private readonly reportedGap = new ReportedGap();
   readonly counters = { repairedMessageCount: 0, duplicateMessageCount: 0, failoverCount: 0 };
   actions: Action[] = [];
 
@@ -79,7 +81,7 @@ export class Core {
   }
 
   emitAction(action: Action): void {
-    this.actions.push(action);
+    if (this.reportedGap.admitAction(action)) this.actions.push(action);
   }
 
   extendDrain(): void {
