@@ -57,6 +57,11 @@ func (e *Endpoints) startWebSocketServer() {
 func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 	// A page with a Cross-Origin-Embedder-Policy could otherwise not tell the answer to its probe from a failure.
 	response.Header().Set("Cross-Origin-Resource-Policy", "cross-origin")
+	if request.Method == http.MethodHead { // A page must read the status to distinguish this answer from a proxy's error.
+		response.Header().Set("Access-Control-Allow-Origin", "*")
+		response.WriteHeader(http.StatusNoContent)
+		return
+	}
 	// Any origin may connect: a ticket and its key authorize a subscriber, never a cookie.
 	upgraded, err := websocket.Accept(response, request, &websocket.AcceptOptions{
 		Subprotocols: []string{wire.ProtocolName, obsoleteProtocolName}, OriginPatterns: []string{"*"},

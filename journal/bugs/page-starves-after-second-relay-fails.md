@@ -1,6 +1,6 @@
 # A page with many streams can stall when a second relay behind its proxy fails
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -22,7 +22,20 @@ had one that stalled for 55 s. web/subscriber/test/handshake_queue.test.ts tests
 
 **Cost.** On a path whose handshakes take a second, a frozen relay holds up the others behind its proxy for 5 s.
 
-**What remains.** The failover still takes several of Chromium's delays of 1 to 5 s, and not a second. A page would have to avoid the failed
-handshakes, as by redialing a dead relay only after it has answered an HTTP request. A `no-cors` request cannot tell that answer from a proxy's error page. Not tried.
+**What remained.** The failover still took several of Chromium's delays of 1 to 5 s. In one run of the script, 7 of 30 subscriptions took over 3 s.
 
-**Test.** test/reproductions/clients/page-starves-after-second-relay-fails.sh shows what remains. In one run 7 of 30 subscriptions took over 3 s, and none in the control.
+**Fix.** The page avoids the failed handshakes (`RedialGate`, web/subscriber/src/driver/redial_gate.ts). After one has failed, a dial of that URL first sends a `HEAD`
+request, which all waiting dials share, and fails with it. A relay answers with 204 and `Access-Control-Allow-Origin`, so the page can tell it from a proxy's error page.
+All 30 subscriptions then resumed within the script's first poll of 1 s, and the median handshake took 19 ms. After all five relays had been refused for 45 s, the last
+subscription resumed in 2 s, against 11 s beside relays without that answer. One run each.
+
+A failed request may also mean a `connect-src` policy, a proxy that passes only upgrades, or a relay of the second release. So the page tests the request once after a
+handshake has opened, and redials as before where that test fails. A URL that it has never reached is taken to answer if any other has. One handshake still goes
+ahead without a request after 5 s, and then whenever the outage has doubled, at least every 2 minutes.
+
+**Cost.** One request for each relay that a page uses, and one before a redial. A relay that returns unable to answer it, as after a rollback, is found up to 2 minutes late,
+and the page counts that time as its outage. The same holds for a relay that never could answer it, if the page has reached only others. Where the request does not work, or a relay
+answers it and refuses handshakes, the delays remain.
+
+**Tests.** web/subscriber/test/redial_gate.test.ts, in which 60 dials of a dead relay cost one failed handshake in place of 60. `TestBrowserRedialsADeadRelayWithProbes` and
+`TestBrowserReturnsToARelayThatNoLongerAnswersProbes` in test/datapath.

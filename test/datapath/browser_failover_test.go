@@ -37,6 +37,10 @@ func TestBrowserLeavesFrozenPrimaryWithoutChainedTimeouts(t *testing.T) {
 	require.NotEqual(t, primary.id, p.exchangeBatches(1).RelayID)
 }
 
+func getProxyPath(proxied *testRelay) string {
+	return "/" + strings.TrimPrefix(proxied.listenerConfig.WebSocketAddress, "127.0.0.1:")
+}
+
 // openPageBehindProxy makes every relay's WebSocket URL a path of one proxy, which forwards a request if shouldForward returns true.
 func openPageBehindProxy(t *testing.T, shouldForward func(*http.Request) bool) *browserPage {
 	n := startNetwork(t, longEpochOptions)
@@ -46,13 +50,15 @@ func openPageBehindProxy(t *testing.T, shouldForward func(*http.Request) bool) *
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if shouldForward(request) {
 			forwarder.ServeHTTP(response, request)
+		} else {
+			response.WriteHeader(http.StatusBadGateway)
 		}
 	}))
 	t.Cleanup(proxy.Close)
 	for id, proxied := range n.relays {
 		n.ledger.Submit(n.ledger.AdminKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_UpdateRelay{UpdateRelay: &apiv1.UpdateRelay{
 			RelayId: uint32(id), Address: proxied.listenerConfig.Address,
-			WebsocketUrl: "ws://" + proxy.Listener.Addr().String() + "/" + strings.TrimPrefix(proxied.listenerConfig.WebSocketAddress, "127.0.0.1:"),
+			WebsocketUrl: "ws://" + proxy.Listener.Addr().String() + getProxyPath(proxied),
 		}}})
 	}
 	n.stopIssuers()
@@ -91,7 +97,7 @@ func TestBrowserWithAnEmbedderPolicyLeavesAFrozenHandshakeAfterAProbe(t *testing
 	p.runScript(`window.answeredProbeCount = 0`)
 	p.runScript(`window.sendRequest = fetch.bind(window)`)
 	p.runScript(`window.fetch = async (url, options) => {
-		if (options?.method !== "HEAD") return sendRequest(url, options);
+		if (options?.mode !== "no-cors") return sendRequest(url, options);
 		options.signal.throwIfAborted();
 		const response = await sendRequest(url, { ...options, signal: null }); // A slow probe outlasts the handshake's timeout.
 		answeredProbeCount++;
@@ -130,6 +136,65 @@ func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
 	defer mutex.Unlock()
 	require.Len(t, frozenAddresses, relayCount-1)
 	require.Zero(t, evaluateScript[int](p, "maxPendingCount"), "a handshake waited in the browser behind another")
+}
+
+// Chromium delays every handshake of a page after many have failed.
+func TestBrowserRedialsADeadRelayWithProbes(t *testing.T) {
+	var deadPath atomic.Value
+	var refusedProbeCount atomic.Int64
+	p := openPageBehindProxy(t, func(request *http.Request) bool {
+		isDead := deadPath.Load() == request.URL.Path
+		if isDead && request.Method == http.MethodHead && request.Header.Get("Sec-Fetch-Mode") == "cors" {
+			refusedProbeCount.Add(1)
+		}
+		return !isDead
+	})
+	p.recordSockets()
+	primary := p.startReading(nil)
+	p.waitForDeliveryFrom(primary)
+	p.waitUntil(fmt.Sprintf("performance.getEntriesByType('resource').some(({ name, responseStatus }) => name.endsWith(%q) && responseStatus === 204)", getProxyPath(primary)))
+	deadPath.Store(getProxyPath(primary))
+	p.closeSockets()
+	p.ledger.WaitUntil("probes have replaced handshakes", func() bool { return refusedProbeCount.Load() >= 3 })
+	require.NotEqual(t, primary.id, p.exchangeBatches(1).RelayID)
+	deadPath.Store("")
+	p.waitForDeliveryFrom(primary)
+}
+
+func TestBrowserReturnsToARelayThatNoLongerAnswersProbes(t *testing.T) {
+	var refusesProbes, refusesHandshakes atomic.Bool
+	p := openPageBehindProxy(t, func(request *http.Request) bool {
+		if request.Method == http.MethodHead {
+			return !refusesProbes.Load()
+		}
+		return !refusesHandshakes.Load()
+	})
+	p.recordSockets()
+	primary := p.startReading(nil)
+	p.waitForDeliveryFrom(primary)
+	refusesProbes.Store(true)
+	refusesHandshakes.Store(true)
+	p.closeSockets()
+	p.waitUntil(fmt.Sprintf("sockets.some(({ url, readyState }) => url.endsWith(%q) && readyState === WebSocket.CLOSED)", getProxyPath(primary)))
+	refusesHandshakes.Store(false)
+	p.waitForDeliveryFrom(primary)
+}
+
+func (p *browserPage) recordSockets() {
+	p.runScript(`window.WebSocket = class extends WebSocket {
+		constructor(url, protocol) {
+			(window.sockets ??= []).push(super(url, protocol));
+		}
+	}`)
+}
+
+// closeSockets closes and forgets the sockets that recordSockets has listed.
+func (p *browserPage) closeSockets() {
+	p.runScript("sockets.splice(0).forEach((socket) => socket.close())")
+}
+
+func (p *browserPage) waitForDeliveryFrom(expected *testRelay) {
+	p.ledger.WaitUntil("the relay delivers", func() bool { return p.exchangeBatches(1).RelayID == expected.id })
 }
 
 func TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange(t *testing.T) {

@@ -1,13 +1,18 @@
+import type { Time } from "../time.js";
 import type { Bytes } from "../wire/bytes.js";
 import { protocolName } from "../wire/frame.js";
+import { getTime } from "./clock.js";
 import { Condition } from "./condition.js";
 import { convertToError } from "./errors.js";
 import { getHandshakeQueue, type Handshake, type HandshakeQueue } from "./handshake_queue.js";
+import { RedialGate } from "./redial_gate.js";
 
 /** A WebSocket has no backpressure. Past this backlog it closes, and the subscription later resumes where it stopped. */
 const maxUnreadBytes = 4 << 20;
 /** Approximates the memory of a queued message beyond its data. */
 const messageOverhead = 128;
+
+const redialGate = new RedialGate();
 
 /** A connection to a relay. WebSocketStream would add backpressure, but it crashes Chromium's renderer when relays restart. */
 export class Socket implements Handshake {
@@ -16,16 +21,31 @@ export class Socket implements Handshake {
   private readonly messages: { data: unknown; size: number }[] = [];
   private unreadByteCount = 0;
   private isClosed = false;
+  /** Undefined unless a handshake is pending. */
+  private handshakeStartedAt: Time | undefined;
+  /** redialGate has admitted the next handshake although the URL is down. */
+  private isUnprobed = false;
   /** Why the browser refused the URL. */
   private error: Error | undefined;
   private readonly changed = new Condition();
 
   constructor(readonly url: string) {
     this.handshakes = getHandshakeQueue(url);
-    this.handshakes.addHandshake(this);
+    void this.queueHandshake();
+  }
+
+  private async queueHandshake(): Promise<void> {
+    if (redialGate.needsProbe(this.url) && !(await redialGate.admitHandshake(this.url, () => this.isClosed))) this.close();
+    this.isUnprobed = redialGate.needsProbe(this.url);
+    if (!this.isClosed) this.handshakes.addHandshake(this);
   }
 
   startHandshake(): void {
+    if (redialGate.needsProbe(this.url) && !this.isUnprobed) {
+      // A handshake with the URL has failed during the wait in the queue.
+      this.handshakes.removeHandshake(this, false);
+      return void this.queueHandshake();
+    }
     let socket: WebSocket;
     try {
       socket = this.socket = new WebSocket(this.url, protocolName);
@@ -34,8 +54,14 @@ export class Socket implements Handshake {
       return this.close();
     }
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.handshakes.removeHandshake(this, true);
+    this.handshakeStartedAt = getTime();
+    socket.onopen = () => {
+      this.handshakeStartedAt = undefined;
+      redialGate.recordOpen(this.url);
+      this.handshakes.removeHandshake(this, true);
+    };
     socket.onclose = () => {
+      this.failPendingHandshake();
       this.handshakes.removeHandshake(this, false, true);
       this.close();
     };
@@ -52,6 +78,13 @@ export class Socket implements Handshake {
     if (!this.socket) return;
     this.socket.onopen = this.socket.onclose = this.socket.onmessage = null;
     this.socket.close();
+    this.failPendingHandshake();
+  }
+
+  private failPendingHandshake(): void {
+    if (this.handshakeStartedAt !== undefined) redialGate.recordFailure(this.url, this.handshakeStartedAt);
+    this.handshakeStartedAt = undefined;
+    this.isUnprobed = false;
   }
 
   get unsentByteCount(): number {
@@ -75,6 +108,7 @@ export class Socket implements Handshake {
   close(): void {
     this.isClosed = true;
     this.socket?.close();
+    this.failPendingHandshake();
     this.handshakes.removeHandshake(this, false);
     this.changed.notifyAll();
   }
