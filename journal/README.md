@@ -129,7 +129,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Other subscribers' live backups leave no room for a failover](bugs/live-backups-block-failover.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [Subscribers that move between running issuers count twice, so a dropper keeps more pay](bugs/moved-subscribers-dilute-receipts.md)
-- [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
@@ -351,6 +350,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
+- [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
@@ -434,6 +434,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
 - [`ledger salvage` fails on a full disk, and modifies the only copy](bugs/salvage-needs-writable-disk.md)
+- [A subscriber gets the same possible gap several times](bugs/same-gap-reported-twice.md)
 - [A scrub stops at a record that no peer holds, and repairs nothing after it](bugs/scrub-stops-at-shared-damage.md)
 - [A subscriber never tries the second address of the issuers' host name](bugs/second-address-never-tried.md)
 - [A second issuer halves the audience that a stream admits](bugs/second-issuer-halves-audience.md)
