@@ -132,6 +132,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
+- [A new relay count after an issuer's restart erases the audience, so a dropper goes unaudited](bugs/relay-count-erases-inherited-audience.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
@@ -143,6 +144,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [One unreadable block in `archive/` keeps a ledger node from ever starting](bugs/unreadable-archive-stops-node.md)
+- [Another relay's maintenance burns all pay of a relay that has no WebSocket URL](bugs/vacancy-burns-relay-without-websocket.md)
 
 ### Not reproduced
 
