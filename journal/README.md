@@ -114,7 +114,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
-- [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
@@ -187,6 +186,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A closed stream ends without its last confirmed messages, and without a gap](bugs/closed-stream-silent-tail.md)
 - [Closing a stream voids the receipts of its last epoch, so a dropper keeps that pay](bugs/closed-stream-voids-receipts.md)
 - [A subscription to a closed stream does not end while the ledger is down](bugs/closed-stream-waits-for-ledger.md)
+- [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [A restarted daemon with an old `members` setting never reaches the ledger](bugs/configured-members-hide-cached-ones.md)
 - [A publisher never confirms again after a partition, although all relays have acknowledged](bugs/confirmation-stuck-after-partition.md)
 - [A crashed daemon exits with 2, which the systemd units never restart](bugs/crash-exits-with-2.md)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/publishercore"
@@ -34,8 +36,9 @@ type link struct {
 	endpoint  *apiv1.RelayEndpoint
 	cancel    context.CancelFunc
 	// wake holds a token while the writer has work.
-	wake    chan struct{}
-	session atomic.Pointer[session]
+	wake       chan struct{}
+	session    atomic.Pointer[session]
+	proofDials *semaphore.Weighted
 
 	mutex       sync.Mutex
 	streams     map[StreamID]*stream

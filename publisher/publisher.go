@@ -144,6 +144,8 @@ type Publisher struct {
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 	close    func() error
+	// proofSenders end before lifetime does.
+	proofSenders sync.WaitGroup
 }
 
 // Open waits, until ctx ends, for routes from the ledger or the state directory. It connects to the relays, and takes
@@ -314,6 +316,8 @@ func (p *Publisher) endStreams() error {
 	}
 	rateReport.Wait()
 	hasLedger := p.view.IsConnected()
+	context.AfterFunc(firstContext, p.cancel)
+	p.proofSenders.Wait()
 	p.cancel()
 	p.batcher.timer.close()
 	p.tasks.Wait()

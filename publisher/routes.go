@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -214,7 +216,7 @@ func (p *Publisher) ensureLinkLocked(endpoint *apiv1.RelayEndpoint) *link {
 	if p.links[key] == nil {
 		ctx, cancel := context.WithCancel(p.lifetime)
 		created := &link{publisher: p, relayID: key.relayID, endpoint: endpoint, cancel: cancel, wake: make(chan struct{}, 1), streams: map[StreamID]*stream{}}
-		p.links[key] = created
+		p.links[key], created.proofDials = created, semaphore.NewWeighted(maxProofDials)
 		p.tasks.Go(func() { created.maintainConnection(ctx) })
 	}
 	return p.links[key]

@@ -76,6 +76,9 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	if actions.StartedGeneration != 0 {
 		s.publisher.state.reserveGeneration(s.id, actions.StartedGeneration)
 	}
+	if actions.ConfirmedProof != nil {
+		s.broadcastConfirmedProofLocked(actions.ConfirmedProof)
+	}
 	for _, warning := range actions.Warnings {
 		s.publisher.config.Logger.Warn("publishing is impaired", "stream", s.name, "error", warning)
 	}

@@ -353,7 +353,12 @@ type SubscribeAck struct {
 	// Only for a ticket whose subscriber key is the service key: the route's endorsement of that key.
 	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
 	// True when the relay has heard no publisher since it read head_proof from its disk, so later runs may exist.
-	HeadRestored  bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
+	HeadRestored bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
+	// With START_REPAIR_ONLY: the proofs that a live feed gets as Status.branch_proof. At most 16.
+	BranchProofs [][]byte `protobuf:"bytes,7,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
+	// The head proof of the batch that has the message SetMode.after_sequence, if the relay retains it. Its publish time
+	// dates the start of a resumed subscription. A subscriber ignores an invalid one.
+	AfterProof    []byte `protobuf:"bytes,8,opt,name=after_proof,json=afterProof,proto3" json:"after_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +433,20 @@ func (x *SubscribeAck) GetHeadRestored() bool {
 		return x.HeadRestored
 	}
 	return false
+}
+
+func (x *SubscribeAck) GetBranchProofs() [][]byte {
+	if x != nil {
+		return x.BranchProofs
+	}
+	return nil
+}
+
+func (x *SubscribeAck) GetAfterProof() []byte {
+	if x != nil {
+		return x.AfterProof
+	}
+	return nil
 }
 
 // Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
@@ -873,6 +892,8 @@ type Close struct {
 	// With NOT_ASSIGNED: the relay may have acknowledged messages above head_proof. It is also true if, since the last
 	// publisher, the relay has joined, or the route has shrunk so far that its majority could miss an earlier majority.
 	HeadUncertain bool `protobuf:"varint,4,opt,name=head_uncertain,json=headUncertain,proto3" json:"head_uncertain,omitempty"`
+	// With NOT_ASSIGNED: the last known frames of the runs that head_proof may not descend from, also after a restart. At most 17.
+	BranchProofs  [][]byte `protobuf:"bytes,5,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +954,13 @@ func (x *Close) GetHeadUncertain() bool {
 		return x.HeadUncertain
 	}
 	return false
+}
+
+func (x *Close) GetBranchProofs() [][]byte {
+	if x != nil {
+		return x.BranchProofs
+	}
+	return nil
 }
 
 // Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
@@ -1334,10 +1362,12 @@ func (x *Probe) GetNonce() []byte {
 // of the current route after each change of the relays, its own departure included, and after a missed route.
 // The peer follows the highest run that is no minority run. It answers with a ProofExchange that has the last frames of
 // its other runs, and Close(COMPLETE).
+//
+// A publisher that loses the stream sends one with its last confirmed batch, unless a majority still has that batch.
 type ProofExchange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// At most 18. Those that the current publisher key has not signed are ignored.
+	// At most 18. One of the replaced publisher key supersedes no run, and one of any other key is ignored.
 	HeadProofs    [][]byte `protobuf:"bytes,2,rep,name=head_proofs,json=headProofs,proto3" json:"head_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1402,7 +1432,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x04 \x01(\fR\theadProof\"\\\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xdf\x01\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xa5\x02\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
@@ -1410,7 +1440,10 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x126\n" +
 	"\x17service_key_endorsement\x18\x05 \x01(\fR\x15serviceKeyEndorsement\x12#\n" +
-	"\rhead_restored\x18\x06 \x01(\bR\fheadRestored\"6\n" +
+	"\rhead_restored\x18\x06 \x01(\bR\fheadRestored\x12#\n" +
+	"\rbranch_proofs\x18\a \x03(\fR\fbranchProofs\x12\x1f\n" +
+	"\vafter_proof\x18\b \x01(\fR\n" +
+	"afterProof\"6\n" +
 	"\x05Renew\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\"u\n" +
 	"\x06Repair\x12\x1d\n" +
@@ -1438,13 +1471,14 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"\x93\x01\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"\xb8\x01\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
-	"\x0ehead_uncertain\x18\x04 \x01(\bR\rheadUncertain\"'\n" +
+	"\x0ehead_uncertain\x18\x04 \x01(\bR\rheadUncertain\x12#\n" +
+	"\rbranch_proofs\x18\x05 \x03(\fR\fbranchProofs\"'\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +

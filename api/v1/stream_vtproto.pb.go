@@ -106,6 +106,20 @@ func (m *SubscribeAck) CloneVT() *SubscribeAck {
 		copy(tmpBytes, rhs)
 		r.ServiceKeyEndorsement = tmpBytes
 	}
+	if rhs := m.BranchProofs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.BranchProofs = tmpContainer
+	}
+	if rhs := m.AfterProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AfterProof = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +295,15 @@ func (m *Close) CloneVT() *Close {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.HeadProof = tmpBytes
+	}
+	if rhs := m.BranchProofs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.BranchProofs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -539,6 +562,18 @@ func (this *SubscribeAck) EqualVT(that *SubscribeAck) bool {
 	if this.HeadRestored != that.HeadRestored {
 		return false
 	}
+	if len(this.BranchProofs) != len(that.BranchProofs) {
+		return false
+	}
+	for i, vx := range this.BranchProofs {
+		vy := that.BranchProofs[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if string(this.AfterProof) != string(that.AfterProof) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -742,6 +777,15 @@ func (this *Close) EqualVT(that *Close) bool {
 	}
 	if this.HeadUncertain != that.HeadUncertain {
 		return false
+	}
+	if len(this.BranchProofs) != len(that.BranchProofs) {
+		return false
+	}
+	for i, vx := range this.BranchProofs {
+		vy := that.BranchProofs[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1132,6 +1176,22 @@ func (m *SubscribeAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AfterProof) > 0 {
+		i -= len(m.AfterProof)
+		copy(dAtA[i:], m.AfterProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AfterProof)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.BranchProofs) > 0 {
+		for iNdEx := len(m.BranchProofs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.BranchProofs[iNdEx])
+			copy(dAtA[i:], m.BranchProofs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchProofs[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.HeadRestored {
 		i--
@@ -1572,6 +1632,15 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BranchProofs) > 0 {
+		for iNdEx := len(m.BranchProofs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.BranchProofs[iNdEx])
+			copy(dAtA[i:], m.BranchProofs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchProofs[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.HeadUncertain {
 		i--
@@ -2076,6 +2145,16 @@ func (m *SubscribeAck) SizeVT() (n int) {
 	if m.HeadRestored {
 		n += 2
 	}
+	if len(m.BranchProofs) > 0 {
+		for _, b := range m.BranchProofs {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.AfterProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2230,6 +2309,12 @@ func (m *Close) SizeVT() (n int) {
 	}
 	if m.HeadUncertain {
 		n += 2
+	}
+	if len(m.BranchProofs) > 0 {
+		for _, b := range m.BranchProofs {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2923,6 +3008,72 @@ func (m *SubscribeAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeadRestored = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BranchProofs = append(m.BranchProofs, make([]byte, postIndex-iNdEx))
+			copy(m.BranchProofs[len(m.BranchProofs)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterProof = append(m.AfterProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.AfterProof == nil {
+				m.AfterProof = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3840,6 +3991,38 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeadUncertain = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BranchProofs = append(m.BranchProofs, make([]byte, postIndex-iNdEx))
+			copy(m.BranchProofs[len(m.BranchProofs)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

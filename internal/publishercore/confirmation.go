@@ -24,6 +24,8 @@ type confirmation struct {
 	confirmedAt time.Time
 	hasWarned   bool
 	heads       []protocol.Sequence
+	// lastProof is of the last confirmed batch, once the history no longer has it.
+	lastProof wire.HeadProof
 }
 
 func (c *confirmation) isPending() bool { return c.confirmed < c.published }

@@ -89,6 +89,9 @@ type Actions struct {
 	HasChangedRelays bool
 	// StartedGeneration, when not 0, is to be saved as a lower bound for later runs.
 	StartedGeneration wire.Generation
+	// ConfirmedProof, when not nil, is to be sent to every relay in a ProofExchange. The stream has stopped, and the subscribers
+	// of a run on another route may not know of that batch.
+	ConfirmedProof wire.HeadProof
 	// Warnings are for the log.
 	Warnings []error
 }
@@ -327,9 +330,13 @@ func (s *Stream) Stop(cause error) {
 	if s.phase == phaseStopped {
 		return
 	}
+	isRequested := s.phase == phaseEnding && errors.Is(cause, s.stopCause)
 	s.phase, s.stopCause, s.builder, s.actions.HasProgress = phaseStopped, cause, wire.BatchBuilder{}, true
 	for len(s.history.batches) > 0 {
-		s.history.removeOldest()
+		s.removeOldestBatch()
+	}
+	if !isRequested && s.mayHaveOnlyProof() {
+		s.actions.ConfirmedProof = s.confirmation.lastProof
 	}
 }
 

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// maxBranchCount bounds the proofs that a subscriber verifies after each reconnection.
-const maxBranchCount = 16
+// maxAncestorCount bounds branchSet.ancestors to 24 KiB.
+const maxAncestorCount = 1024
 
 // branch is the last known frame of a run whose messages the log's latest frame may not descend from.
 type branch struct {
@@ -21,9 +22,28 @@ type branch struct {
 	isAnnounced bool
 }
 
-// branchSet has at most one branch for each run, the most recently published first.
+// compareBranches puts the most recently published first, and those of a replaced key last, so that its thief displaces no other.
+func compareBranches(first, second branch) int {
+	switch {
+	case first.header.HasReplacedKey == second.header.HasReplacedKey:
+		return cmp.Compare(second.header.PublishedAtMicros, first.header.PublishedAtMicros)
+	case first.header.HasReplacedKey:
+		return 1
+	default:
+		return -1
+	}
+}
+
+type runEnd struct {
+	run          wire.Run
+	nextSequence protocol.Sequence
+}
+
+// branchSet has at most one branch for each run, in the order of compareBranches.
 type branchSet struct {
 	entries []branch
+	// ancestors has the runs from which the log's latest frame descends, oldest first. A replay of their frames displaces no branch.
+	ancestors []runEnd
 	// version counts the additions, and announcedVersion the announcements to subscribers.
 	version, announcedVersion uint64
 }
@@ -35,15 +55,59 @@ func (b *branchSet) listProofs() (proofs [][]byte) {
 	return proofs
 }
 
+func (b *branchSet) listAnnouncedProofs() (proofs [][]byte) {
+	for _, entry := range b.entries {
+		if entry.isAnnounced {
+			proofs = append(proofs, entry.proof)
+		}
+	}
+	return proofs
+}
+
+func (b *branchSet) recordKeyReplacement() {
+	b.entries = slices.DeleteFunc(b.entries, func(entry branch) bool { return entry.header.HasReplacedKey })
+	for index := range b.entries {
+		b.entries[index].header.HasReplacedKey = true
+	}
+}
+
+// recordRunChange takes the last frame of a run, and the log's next frame.
+func (b *branchSet) recordRunChange(last, next wire.Header) {
+	if !isDescendant(next, last) {
+		b.ancestors = nil
+		return
+	}
+	if len(b.ancestors) == maxAncestorCount {
+		b.ancestors = slices.Delete(b.ancestors, 0, 1)
+	}
+	b.ancestors = append(b.ancestors, runEnd{run: last.GetRun(), nextSequence: last.GetNextSequence()})
+}
+
 // isDescendant reports whether header shows that every message through the head of ancestor precedes it.
 func isDescendant(header, ancestor wire.Header) bool {
 	return header.Previous == ancestor.GetHead() || header.GetRun() == ancestor.GetRun() && header.GetNextSequence() >= ancestor.GetNextSequence()
 }
 
-// addBranchLocked ignores a proof without a message, and one from which the log's highest run descends.
+// isAncestorLocked reports whether the log's highest run is known to descend from header.
+func (st *stream) isAncestorLocked(header wire.Header) bool {
+	latest := st.log.GetLatest()
+	includesHeader := func(end runEnd) bool {
+		return end.run == header.GetRun() && end.nextSequence >= header.GetNextSequence()
+	}
+	return latest.GetRun() == st.log.GetRun() && (isDescendant(latest, header) || slices.ContainsFunc(st.branches.ancestors, includesHeader))
+}
+
+// addBranchLocked takes a proof that the relay has verified under the publisher key of that time.
 func (st *stream) addBranchLocked(proof wire.HeadProof) {
-	header, err := proof.DecodeHeader()
-	if latest := st.log.GetLatest(); err != nil || header.GetHead().Sequence == 0 || latest.GetRun() == st.log.GetRun() && isDescendant(latest, header) {
+	if header, err := proof.DecodeHeader(); err == nil {
+		st.insertBranchLocked(branch{header: header, proof: proof})
+	}
+}
+
+// insertBranchLocked ignores a proof without a message, and one from which the log's highest run descends.
+func (st *stream) insertBranchLocked(added branch) {
+	header := added.header
+	if header.GetHead().Sequence == 0 || st.isAncestorLocked(header) {
 		return
 	}
 	set := &st.branches
@@ -53,11 +117,9 @@ func (st *stream) addBranchLocked(proof wire.HeadProof) {
 		}
 		set.entries = slices.Delete(set.entries, index, index+1)
 	}
-	index, _ := slices.BinarySearchFunc(set.entries, header, func(entry branch, added wire.Header) int {
-		return cmp.Or(cmp.Compare(added.PublishedAtMicros, entry.header.PublishedAtMicros), -1)
-	})
-	if index < maxBranchCount {
-		set.entries = slices.Insert(set.entries[:min(len(set.entries), maxBranchCount-1)], index, branch{header: header, proof: proof})
+	index, _ := slices.BinarySearchFunc(set.entries, added, func(entry, added branch) int { return cmp.Or(compareBranches(entry, added), -1) })
+	if index < wire.MaxBranchCount {
+		set.entries = slices.Insert(set.entries[:min(len(set.entries), wire.MaxBranchCount-1)], index, added)
 		set.version++
 	}
 }
@@ -65,6 +127,8 @@ func (st *stream) addBranchLocked(proof wire.HeadProof) {
 // updateBranchesLocked follows the log's acceptance of header. previousProof is the frame before it, if that is of another run.
 func (st *stream) updateBranchesLocked(previousProof wire.HeadProof, header wire.Header) {
 	if previousProof != nil {
+		previous, _ := previousProof.DecodeHeader() // The log holds only verified frames.
+		st.branches.recordRunChange(previous, header)
 		st.addBranchLocked(previousProof)
 	}
 	if set := &st.branches; len(set.entries) > 0 && header.GetRun() == st.log.GetRun() {
@@ -81,9 +145,15 @@ func (st *stream) scheduleAnnouncementsLocked(now time.Time) {
 	}
 }
 
+// announceBranchesLocked holds back a branch of the replaced key until a higher run exists. A subscriber that has not learned
+// of the replacement would move its head there.
 func (st *stream) announceBranchesLocked(now time.Time) {
 	for index := range st.branches.entries {
-		if entry := &st.branches.entries[index]; !entry.isAnnounced && !entry.announceAt.IsZero() && !now.Before(entry.announceAt) {
+		entry := &st.branches.entries[index]
+		if entry.header.HasReplacedKey && entry.header.GetRun().Generation >= st.log.GetRun().Generation {
+			continue
+		}
+		if !entry.isAnnounced && !entry.announceAt.IsZero() && !now.Before(entry.announceAt) {
 			entry.isAnnounced = true
 			st.branches.announcedVersion++
 			st.scheduleFanOutsLocked()
@@ -95,11 +165,9 @@ func (st *stream) announceBranchesLocked(now time.Time) {
 func (f *feed) queueBranchProofs(view *streamView) {
 	f.branchVersion = view.branchVersion
 	f.stream.mutex.Lock()
-	entries := slices.Clone(f.stream.branches.entries)
+	proofs := f.stream.branches.listAnnouncedProofs()
 	f.stream.mutex.Unlock()
-	for _, entry := range entries {
-		if entry.isAnnounced {
-			f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{BranchProof: entry.proof})
-		}
+	for _, proof := range proofs {
+		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{BranchProof: proof})
 	}
 }

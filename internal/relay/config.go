@@ -43,6 +43,8 @@ type Config struct {
 	// GetRoute returns the ledger's route of a stream that the relay has left, or nil if the stream is not open. Without
 	// it, the relay starts no ProofExchange.
 	GetRoute func(context.Context, protocol.StreamID) (*apiv1.StreamRoute, error)
+	// GetStream returns the ledger's record of a stream for which GetRoute has returned nil, or nil if there is none.
+	GetStream func(context.Context, protocol.StreamID) (*apiv1.Stream, error)
 
 	// OnLossReport receives each verified loss report, from one goroutine. Reports that arrive while it is
 	// blocked are queued up to a limit and then discarded.

@@ -50,6 +50,7 @@ type refusal struct {
 	code            apiv1.CloseCode
 	reason          string
 	headProof       wire.HeadProof
+	branchProofs    [][]byte
 	isHeadUncertain bool
 }
 
@@ -64,6 +65,7 @@ func newCloseFrame(cause error) *apiv1.Close {
 	frame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause)}
 	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
 		frame.Code, frame.HeadProof, frame.HeadUncertain = refused.code, refused.headProof, refused.isHeadUncertain
+		frame.BranchProofs = refused.branchProofs
 	}
 	return frame
 }

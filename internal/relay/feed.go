@@ -114,7 +114,11 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	if f.isLive = mode.GetStart() != apiv1.Start_START_REPAIR_ONLY; f.isLive {
 		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
 	}
-	return &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor), HeadRestored: st.isHeadRestored}, nil
+	ack := &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor), HeadRestored: st.isHeadRestored}
+	if ack.AfterProof = st.log.ProveMessage(protocol.Sequence(mode.GetAfterSequence())); !f.isLive {
+		ack.BranchProofs = st.branches.listAnnouncedProofs()
+	}
+	return ack, nil
 }
 
 // queueFrame leaves the sending to the next flush.

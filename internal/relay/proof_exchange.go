@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 // maxExchangedProofs covers a branchSet, the log's latest frame and its highest run.
-const maxExchangedProofs = maxBranchCount + 2
+const maxExchangedProofs = wire.MaxBranchCount + 2
 
 // exchangeState shows the current route what the relay has acknowledged under an earlier one. A majority of each may have
 // confirmed another run, and the subscribers of one would never see a frame of the other.
@@ -91,7 +92,7 @@ func (st *stream) runExchange() {
 	})
 }
 
-// listCurrentPeers asks the ledger if the relay has left the stream. A closed stream has no peers.
+// listCurrentPeers asks the ledger if the relay has left the stream.
 func (st *stream) listCurrentPeers() ([]*apiv1.RelayEndpoint, error) {
 	st.mutex.Lock()
 	isAssigned := st.unassignedAt.IsZero() && !st.isClosed
@@ -100,7 +101,27 @@ func (st *stream) listCurrentPeers() ([]*apiv1.RelayEndpoint, error) {
 		return st.listPeers(), nil
 	}
 	current, err := st.server.config.GetRoute(st.server.ctx, st.id)
+	if current == nil && err == nil {
+		return st.listLastPeers()
+	}
 	return (&route{StreamRoute: current}).listPeers(st.server.nodeKey), err
+}
+
+// listLastPeers returns the known peers of a closed stream if the relay has missed a route, because subscribers ask only the
+// relays of the last one. After the retention time those have removed the stream.
+func (st *stream) listLastPeers() ([]*apiv1.RelayEndpoint, error) {
+	s, known := st.server, st.route.Load()
+	st.mutex.Lock()
+	isExpired := st.unassignedAt.IsZero() || st.isUnassignedForLocked(wire.GetRetentionTime(s.config.EpochLength), s.config.Now())
+	st.mutex.Unlock()
+	if isExpired {
+		return nil, nil
+	}
+	record, err := s.config.GetStream(s.ctx, st.id)
+	if err != nil || protocol.CountLaterChanges(known.StreamRoute, record) <= 0 {
+		return nil, err
+	}
+	return known.listPeers(s.nodeKey), nil
 }
 
 // exchangeProofs reports whether peer has answered request.
@@ -136,7 +157,7 @@ func (st *stream) mergeProofs(proofs [][]byte) (answer [][]byte, err error) {
 	var verified []branch
 	now := st.server.config.Now()
 	for _, proof := range proofs {
-		header, _ := st.route.Load().verifier.VerifyProof(proof) // The sender's view of the publisher key may differ.
+		header, _ := st.route.Load().backlogVerifier.VerifyProof(proof) // The sender's view of the publisher key may differ.
 		if header.RunID == 0 {
 			continue
 		}
@@ -150,13 +171,21 @@ func (st *stream) mergeProofs(proofs [][]byte) (answer [][]byte, err error) {
 	ownRun, ownProof := st.log.GetRun(), st.log.ProveHead()
 	st.addBranchLocked(ownProof)
 	for _, entry := range verified {
-		st.addBranchLocked(entry.proof)
+		st.insertBranchLocked(entry)
 		if run := entry.header.GetRun(); run.Generation == ownRun.Generation && run != ownRun && !run.ID.IsMinority() && !entry.header.IsClaim() {
 			answer = [][]byte{ownProof} // Neither run replaces the other.
 		}
 	}
 	st.scheduleAnnouncementsLocked(now)
 	return append(answer, st.branches.listProofs()...), nil
+}
+
+// addConfirmedProof takes a stopped publisher's last confirmed batch. That implies no move, so no other branch is announced.
+func (st *stream) addConfirmedProof(proof wire.HeadProof) {
+	header, _ := st.route.Load().backlogVerifier.VerifyProof(proof) // A zero Header is no branch.
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	st.insertBranchLocked(branch{header: header, proof: proof, announceAt: st.server.config.Now().Add(st.route.Load().getDeadline())})
 }
 
 // exchangeAnswer is the role of a client that has sent a ProofExchange.
@@ -166,7 +195,7 @@ type exchangeAnswer struct {
 	answer     *apiv1.ProofExchange
 }
 
-func (s *Server) answerProofExchange(c *connection, _ identity.PublicKey, frame wire.Frame) (role, error) {
+func (s *Server) answerProofExchange(c *connection, key identity.PublicKey, frame wire.Frame) (role, error) {
 	var request apiv1.ProofExchange
 	if err := frame.DecodeControl(&request); err != nil {
 		return nil, err
@@ -175,7 +204,12 @@ func (s *Server) answerProofExchange(c *connection, _ identity.PublicKey, frame 
 	if err != nil {
 		return nil, err
 	}
-	proofs, err := st.mergeProofs(request.GetHeadProofs())
+	var proofs [][]byte
+	if r := st.route.Load(); len(request.GetHeadProofs()) == 1 && (key == r.publisherKey || bytes.Equal(key[:], r.GetPreviousPublisherKey())) {
+		st.addConfirmedProof(request.GetHeadProofs()[0])
+	} else {
+		proofs, err = st.mergeProofs(request.GetHeadProofs())
+	}
 	return exchangeAnswer{
 		refusedRole: refusedRole{newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "relay has sent its proofs")},
 		connection:  c, answer: &apiv1.ProofExchange{StreamId: request.GetStreamId(), HeadProofs: proofs},
@@ -205,10 +239,12 @@ func (s *Server) runStoredExchange(id protocol.StreamID, record runRecord) {
 		encoded, err = s.config.GetRoute(s.ctx, id)
 		return err == nil
 	})
-	if current, err := s.decodeRoute(encoded); err == nil { // A closed stream has no keys.
+	if current, err := s.decodeRoute(encoded); err != nil { // A closed stream has no keys, and its subscribers ask for the record.
+		_ = retry.Sleep(s.ctx, wire.GetRetentionTime(s.config.EpochLength)) // The record then stays in the file.
+	} else {
 		detached := newStream(s, current)
 		detached.isClosed = true
-		if _, err := detached.mergeProofs(append([][]byte{record.Proof}, record.Branches...)); err == nil {
+		if _, err := detached.mergeProofs(record.listProofs()); err == nil {
 			detached.runExchange()
 		}
 	}

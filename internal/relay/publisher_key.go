@@ -42,12 +42,13 @@ func (st *stream) replacePublisherKeyLocked() {
 	st.updateByteCountsLocked(previousBytes)
 	st.keyStart = st.log.GetHead()
 	st.log.RecordKeyReplacement()
+	st.branches.recordKeyReplacement()
 }
 
 // discardRevokedLogLocked also closes the feeds, whose cursors may be above every message of the current key.
 func (st *stream) discardRevokedLogLocked() {
 	previousBytes := st.log.GetByteCount()
-	st.log, st.keyStart, st.filler.floor = streamlog.Log{}, 0, 0
+	st.log, st.keyStart, st.filler.floor, st.branches.ancestors = streamlog.Log{}, 0, 0, nil
 	st.updateByteCountsLocked(previousBytes)
 	for _, closed := range st.subscribers {
 		closed.postClose(errRevokedRun)

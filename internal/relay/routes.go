@@ -218,7 +218,10 @@ func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
 	defer s.mutex.Unlock()
 	st := s.streams[id]
 	if st == nil {
-		return nil, &refusal{code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay does not carry stream %d", id), isHeadUncertain: true}
+		return nil, &refusal{
+			code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay does not carry stream %d", id),
+			branchProofs: s.runFile.loaded[id].listProofs(), isHeadUncertain: true,
+		}
 	}
 	return st, nil
 }
@@ -226,9 +229,13 @@ func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
 func (st *stream) newClosedRefusal() error {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
+	branchProofs := st.branches.listProofs()
+	if !st.log.IsHeadProven() {
+		branchProofs = append(branchProofs, st.log.ProveRun())
+	}
 	return &refusal{
 		code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id),
-		headProof: st.log.ProveHead(), isHeadUncertain: !st.isHeadFinalLocked(),
+		headProof: st.log.ProveHead(), branchProofs: branchProofs, isHeadUncertain: !st.isHeadFinalLocked(),
 	}
 }
 

@@ -42,6 +42,13 @@ type runRecord struct {
 	MayHaveForgotten bool `json:"may_have_forgotten,omitempty"`
 }
 
+func (r runRecord) listProofs() [][]byte {
+	if len(r.Proof) == 0 {
+		return r.Branches
+	}
+	return append([][]byte{r.Proof}, r.Branches...)
+}
+
 // runState changes whenever a stream's runRecord must be written again.
 type runState struct {
 	run                             wire.Run
@@ -133,7 +140,8 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 	}
 	st.isWitness, st.maxRelayCount = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, record.MaxRelayCount
 	for _, proof := range record.Branches {
-		st.addBranchLocked(proof)
+		verified, _ := assigned.backlogVerifier.VerifyProof(proof) // A zero Header is no branch.
+		st.insertBranchLocked(branch{header: verified, proof: proof})
 	}
 	st.scheduleAnnouncementsLocked(now)
 	st.addBranchLocked(record.Proof)

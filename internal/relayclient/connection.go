@@ -22,8 +22,9 @@ const writeTimeout = 10 * time.Second
 type CloseError struct {
 	Code   apiv1.CloseCode
 	Reason string
-	// HeadProof is not verified.
+	// HeadProof and BranchProofs are not verified.
 	HeadProof       wire.HeadProof
+	BranchProofs    [][]byte
 	IsHeadUncertain bool
 }
 
@@ -76,7 +77,10 @@ func (c *Connection) ReadFrame() (wire.Frame, error) {
 	if err := frame.DecodeControl(&closeFrame); err != nil {
 		return nil, err
 	}
-	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof(), IsHeadUncertain: closeFrame.GetHeadUncertain()}
+	return nil, &CloseError{
+		Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(),
+		HeadProof: closeFrame.GetHeadProof(), BranchProofs: closeFrame.GetBranchProofs(), IsHeadUncertain: closeFrame.GetHeadUncertain(),
+	}
 }
 
 // readControl decodes the next frame, which must have expectedType, into body.

@@ -63,6 +63,7 @@ func (l *Link) emitClosed(ctx context.Context, cause error) {
 		header, err := l.config.Verifier.VerifyProof(closeError.HeadProof)
 		event.Header, event.IsUnassigned = header, closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 		event.IsFinal = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain
+		event.Branches = verifyProofs(l.config.Verifier, closeError.BranchProofs...)
 	}
 	l.config.HandleEvent(event)
 }
@@ -70,10 +71,15 @@ func (l *Link) emitClosed(ctx context.Context, cause error) {
 // emitAck passes on an invalid head proof as an absent one, followed by LinkInvalid.
 func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
 	header, err := l.config.Verifier.VerifyProof(ack.GetHeadProof())
-	l.config.HandleEvent(subscribercore.LinkEvent{
+	event := subscribercore.LinkEvent{
 		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
 		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), IsUnauthenticated: !l.connection.IsAuthenticated(),
-	})
+		Branches: verifyProofs(l.config.Verifier, ack.GetBranchProofs()...),
+	}
+	if batches := verifyProofs(l.config.Verifier, ack.GetAfterProof()); len(batches) > 0 {
+		event.AfterBatch = &batches[0]
+	}
+	l.config.HandleEvent(event)
 	if err != nil {
 		l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
 	}
@@ -133,10 +139,7 @@ func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.Link
 		var status apiv1.Status
 		err = frame.DecodeControl(&status)
 		event.Kind, event.IsStalled = subscribercore.LinkStatus, status.GetStalled()
-		// An invalid proof is no fault, because the relay's view of the publisher key may differ.
-		if branch, _ := verifier.VerifyProof(status.GetBranchProof()); branch.RunID != 0 {
-			event.Branch = &branch
-		}
+		event.Branches = verifyProofs(verifier, status.GetBranchProof())
 	case wire.TypePong:
 		var pong apiv1.Pong
 		err = frame.DecodeControl(&pong)
@@ -145,4 +148,14 @@ func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.Link
 		err = fmt.Errorf("%w: unexpected type %d on a subscription", wire.ErrMalformedFrame, frame.Type())
 	}
 	return event, err
+}
+
+// verifyProofs omits an invalid proof without a fault, because the relay's view of the publisher key may differ.
+func verifyProofs(verifier Verifier, proofs ...[]byte) (headers []wire.Header) {
+	for _, proof := range proofs[:min(len(proofs), wire.MaxBranchCount+1)] {
+		if header, _ := verifier.VerifyProof(proof); header.RunID != 0 {
+			headers = append(headers, header)
+		}
+	}
+	return headers
 }

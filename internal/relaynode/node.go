@@ -50,7 +50,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
-		RunFile: runFilePath, RunDigestPath: config.getRunDigestPath(), GetRoute: node.getOpenRoute,
+		RunFile: runFilePath, RunDigestPath: config.getRunDigestPath(), GetRoute: node.getOpenRoute, GetStream: node.findStream,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -95,6 +95,13 @@ func (n *Node) getOpenRoute(ctx context.Context, id protocol.StreamID) (route *a
 		err = nil
 	}
 	return route, err
+}
+
+func (n *Node) findStream(ctx context.Context, id protocol.StreamID) (record *apiv1.Stream, err error) {
+	if record, err = n.Client.GetStream(ctx, id); errors.Is(err, client.ErrNotFound) {
+		err = nil
+	}
+	return record, err
 }
 
 // followLedger passes route changes to the forwarder and logs changes of the relay's standing.

@@ -2,12 +2,14 @@ package subscribercore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// maxRunChanges bounds branchState.runChanges. Beyond it the oldest two merge, which can only add a possible gap.
+// maxRunChanges bounds branchState.runChanges and pending. Beyond it the oldest two changes merge, and a branch is reported at
+// once. Either can only add a possible gap.
 const maxRunChanges = 1024
 
 // runChange is a jump of the head. It passed the sequence numbers in (last, skippedUntil] without a delivery or a gap.
@@ -50,12 +52,55 @@ func (o *orderState) recordRunChange(batch wire.Header) {
 	o.branches.runChanges = append(changes, change) //nolint:gocritic // changes is runChanges without a merged element.
 }
 
-// acceptBranch ignores a branch that ended before the subscription's start, and one that the thief of a replaced key can sign.
-func (s *Subscription) acceptBranch(relay *relayState, branch wire.Header) {
-	last, mode, state := branch.GetHead(), s.config.Mode, &s.order.branches
-	followsStart := !branch.GetPublishTime().Add(-s.route.ClockOffset).Before(s.start.fixedAt)
-	if !s.start.isFixed || branch.HasReplacedKey || last.Sequence <= state.reportedUntil || !followsStart && (mode.Start != StartAfter || last.Sequence <= mode.After) {
+// acceptBranches takes each signed frame of event that may belong to a run beside the delivered ones. A closed stream has no
+// exchange, so the last answer of each relay counts with its head.
+func (s *Subscription) acceptBranches(relay *relayState, event *LinkEvent) {
+	if !s.start.isFixed {
 		return
+	}
+	s.backdateStart(&event.Header)
+	s.backdateStart(event.AfterBatch)
+	isLastAnswer := s.isLastAnswer(relay, event)
+	if isLastAnswer || s.order.sharesGeneration(&event.Header) {
+		s.recordBranch(event.Header)
+	}
+	if event.Kind == LinkClosed && !isLastAnswer {
+		return // The link may verify with a publisher key that was replaced before the closure.
+	}
+	for _, branch := range event.Branches {
+		s.acceptBranch(branch)
+	}
+}
+
+// backdateStart dates a resumed subscription by the earliest known batch from Mode.After on, because its consumer has been
+// subscribed since that message.
+func (s *Subscription) backdateStart(batch *wire.Header) {
+	if mode := s.config.Mode; mode.Start == StartAfter && batch != nil && batch.MessageCount > 0 && batch.GetHead().Sequence >= mode.After {
+		s.start.owedSince = GetEarliest(s.start.owedSince, s.getLocalPublishTime(*batch))
+		s.start.precedesKeyChange = s.start.precedesKeyChange || batch.HasReplacedKey
+	}
+}
+
+func (s *Subscription) getLocalPublishTime(header wire.Header) time.Time {
+	return header.GetPublishTime().Add(-s.route.ClockOffset)
+}
+
+func (s *Subscription) followsStart(header wire.Header) bool {
+	return !s.getLocalPublishTime(header).Before(s.start.owedSince)
+}
+
+// sharesGeneration reports whether a majority follows the run of header, with the sequence numbers of the head's run. Neither
+// run supersedes the other, so a relay may forward it without a branch.
+func (o *orderState) sharesGeneration(header *wire.Header) bool {
+	return header.RunID != o.head.RunID && header.GetRun().Generation == wire.GetGeneration(o.head.Sequence) && !header.RunID.IsMinority() && !header.IsClaim()
+}
+
+// recordBranch ignores a branch that ended before the subscription's start, and one of a key that was replaced before it.
+func (s *Subscription) recordBranch(branch wire.Header) (isRecorded bool) {
+	last, mode, state := branch.GetHead(), s.config.Mode, &s.order.branches
+	isOwed := s.followsStart(branch) || mode.Start == StartAfter && last.Sequence > mode.After
+	if !isOwed || branch.HasReplacedKey && !s.start.precedesKeyChange || last.Sequence <= state.reportedUntil {
+		return false
 	}
 	if branch.MessageCount == 0 && branch.IsPreviousUncertain {
 		last.RunID = 0 // The field may state the end of the uncertainty.
@@ -63,20 +108,38 @@ func (s *Subscription) acceptBranch(relay *relayState, branch wire.Header) {
 	index := slices.IndexFunc(state.pending, func(other wire.Position) bool {
 		return other.RunID == last.RunID && wire.GetGeneration(other.Sequence) == wire.GetGeneration(last.Sequence)
 	})
-	if index < 0 {
-		state.pending = append(state.pending, last)
-	} else {
-		state.pending[index].Sequence = max(state.pending[index].Sequence, last.Sequence)
-	}
 	switch {
-	case last.Sequence <= s.GetHead():
-	case branch.RunID.IsMinority(): // The relays go on confirming the present run, so the head must stay in it.
-		s.reportBranch(getGenerationEnd(last.Sequence))
+	case index >= 0:
+		state.pending[index].Sequence = max(state.pending[index].Sequence, last.Sequence)
+	case len(state.pending) < maxRunChanges:
+		state.pending = append(state.pending, last)
 	default:
-		if followsStart && last.Sequence > getGenerationEnd(s.GetHead()) { // The branch may have earlier runs below the head.
+		s.reportBranch(getGenerationEnd(last.Sequence))
+	}
+	return true
+}
+
+// acceptBranch repairs up to a branch above the head, unless the thief of a replaced key could have signed it.
+func (s *Subscription) acceptBranch(branch wire.Header) {
+	switch last := branch.GetHead().Sequence; {
+	case !s.recordBranch(branch), last <= s.GetHead(), branch.HasReplacedKey:
+	case branch.RunID.IsMinority(): // The relays go on confirming the present run, so the head must stay in it.
+		s.reportBranch(getGenerationEnd(last))
+	default:
+		if s.followsStart(branch) && last > getGenerationEnd(s.GetHead()) { // The branch may have earlier runs below the head.
 			s.start.unreportedUntil = max(s.start.unreportedUntil, s.GetHead())
 		}
-		s.acceptEvent(relay, LinkEvent{Kind: LinkStatus, Header: branch})
+		s.order.raiseLatest(branch)
+		s.order.knownHead = max(s.order.knownHead, last)
+		s.deliverBatches()
+	}
+}
+
+// reportPendingBranches reports the branches that the head will never reach.
+func (s *Subscription) reportPendingBranches() {
+	s.checkBranches()
+	for _, last := range s.order.branches.pending {
+		s.reportBranch(getGenerationEnd(last.Sequence))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // announceBranches sends each branch twice, as a relay does after a reconnection.
 func (m *model) announceBranches(branches ...wire.Header) {
 	for _, branch := range append(branches, branches...) {
-		m.relays[0].sendLive(LinkEvent{Kind: LinkStatus, Branch: &branch})
+		m.relays[0].sendLive(LinkEvent{Kind: LinkStatus, Branches: []wire.Header{branch}})
 	}
 	m.advance(time.Second)
 }

@@ -30,6 +30,7 @@ func (s *Subscription) startDrain() {
 	if s.isClosed() {
 		return
 	}
+	s.closeBranchPoll()
 	s.end = endState{closedAt: s.now, progressAt: s.now}
 	for _, relay := range s.relays {
 		relay.end, relay.failureCount, relay.redialAt = relayEnd{}, 0, time.Time{}
@@ -40,6 +41,11 @@ func (s *Subscription) extendDrain() {
 	if s.isClosed() {
 		s.end.progressAt = s.now
 	}
+}
+
+// isLastAnswer reports whether event is what the relay has at the stream's closure.
+func (s *Subscription) isLastAnswer(relay *relayState, event *LinkEvent) bool {
+	return event.IsUnassigned && s.isClosed() && !relay.dialedAt.Before(s.end.closedAt)
 }
 
 // recordEnd takes the last event of a link, and reports whether it is the relay's first answer.
@@ -100,6 +106,7 @@ func (s *Subscription) maintainDrain() {
 	}
 	if s.start.isFixed {
 		s.skipMissing(max(s.order.knownHead, s.order.latest.GetHead().Sequence))
+		s.reportPendingBranches()
 		if !isProven {
 			s.reportPossibleGap(math.MaxInt64)
 		}

@@ -31,7 +31,8 @@ type LinkEventKind uint8
 const (
 	// LinkTick is due at Link.GetWakeTime.
 	LinkTick LinkEventKind = iota
-	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, IsUnauthenticated.
+	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, IsUnauthenticated, Branches,
+	// AfterBatch.
 	LinkAck
 	// LinkFrame is a Batch, Heartbeat or RunEnd of the live feed: Header and, for a Batch, Frame.
 	LinkFrame
@@ -39,7 +40,7 @@ const (
 	LinkInvalid
 	// LinkGap is a Gap: After, Until.
 	LinkGap
-	// LinkStatus is a Status: IsStalled, Branch.
+	// LinkStatus is a Status: IsStalled, Branches.
 	LinkStatus
 	// LinkPong is a Pong: Head.
 	LinkPong
@@ -47,7 +48,7 @@ const (
 	LinkRepairData
 	// LinkRepairEnd ends the answer to the oldest unanswered Repair: Head.
 	LinkRepairEnd
-	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, IsFinal, Header (as in LinkAck).
+	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, IsFinal, Header (as in LinkAck), Branches.
 	LinkClosed
 	// LinkQueued means that the dial waits behind others of the same host.
 	LinkQueued
@@ -68,8 +69,10 @@ type LinkEvent struct {
 	IsUnassigned, IsFinal bool
 	// Header has a verified signature.
 	Header wire.Header
-	// Branch, unless nil, is a verified Status.branch_proof. It is no frame of the live feed.
-	Branch *wire.Header
+	// Branches has the verified branch proofs. They are no frames of the live feed.
+	Branches []wire.Header
+	// AfterBatch, unless nil, is a verified SubscribeAck.after_proof.
+	AfterBatch *wire.Header
 	// After, Until and Head are the relay's unsigned claims.
 	After, Until, Head protocol.Sequence
 	// Frame and Err are opaque to a Link, and may be nil. A Subscription returns them to its driver.

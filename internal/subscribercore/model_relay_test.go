@@ -42,6 +42,8 @@ type modelRelay struct {
 	restored wire.Header
 	// awaitsFill means that the relay acknowledges a start before its history, because it asks its peers for that range.
 	awaitsFill bool
+	// branches are in the acknowledgement of StartRepairOnly.
+	branches []wire.Header
 }
 
 type modelConnection struct {
@@ -206,7 +208,14 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	if !r.awaitsFill {
 		after = connection.position
 	}
-	r.sendEvent(connection, LinkEvent{Kind: LinkAck, Header: m.latest, After: after, IsStalled: !m.isPublishing}, 0)
+	ack := LinkEvent{Kind: LinkAck, Header: m.latest, After: after, IsStalled: !m.isPublishing}
+	if batches := m.listBatches(mode.After-1, mode.After); len(batches) > 0 && mode.After > r.retainedAfter {
+		ack.AfterBatch = new(batches[0])
+	}
+	if !connection.isLive {
+		ack.Branches = r.branches
+	}
+	r.sendEvent(connection, ack, 0)
 	for _, header := range m.listBatches(connection.position, math.MaxInt64) {
 		r.forwardFrame(header)
 	}

@@ -56,9 +56,7 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 		return false
 	}
 	passed := header.GetHead().Sequence
-	if header.IsAfter(order.latest) {
-		order.latest, order.isLatestPending = header, true
-	}
+	order.raiseLatest(header)
 	if event.Kind == LinkAck {
 		if passed = min(passed, event.After); !relay.link.hasFeed() {
 			passed = 0 // Another link's feed is about to deliver these messages.
@@ -79,6 +77,12 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 	}
 	s.evictBatches()
 	return isFirstCopy
+}
+
+func (o *orderState) raiseLatest(header wire.Header) {
+	if header.IsAfter(o.latest) {
+		o.latest, o.isLatestPending = header, true
+	}
 }
 
 func (s *Subscription) countBatch(event LinkEvent, isFirstCopy bool) {

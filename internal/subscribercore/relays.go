@@ -87,6 +87,10 @@ func (s *Subscription) addJitter(delay time.Duration) time.Duration {
 
 // setRoute keeps the links and the order of the relays that remain.
 func (s *Subscription) setRoute(route Route) {
+	if polled := s.branchPoll.relay; polled != nil && (route.HasNewKeys || !slices.Contains(route.Relays, polled.id)) {
+		s.closeBranchPoll()
+	}
+	s.start.precedesKeyChange = s.start.precedesKeyChange || route.HasNewPublisherKey && s.start.isFixed
 	if route.HasNewPublisherKey && s.order.latest.RunID != 0 {
 		s.order.latest.HasReplacedKey = true
 	}
@@ -158,6 +162,9 @@ func (s *Subscription) ensureLink(relay *relayState, mode Mode, pass search) boo
 }
 
 func (s *Subscription) dialRelay(relay *relayState, mode Mode) {
+	if relay == s.branchPoll.relay {
+		s.closeBranchPoll()
+	}
 	if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
 		relay.idleCloseCount = 0
 	}

@@ -19,6 +19,10 @@ type startState struct {
 	best       LinkEvent
 	firstAckAt time.Time
 	fixedAt    time.Time
+	// owedSince is the publish time from which every message is delivered or reported. It is at most fixedAt.
+	owedSince time.Time
+	// precedesKeyChange means that the replaced publisher key was the current one after owedSince.
+	precedesKeyChange bool
 	// unreportedUntil ends the runs before the start, until a gap has covered them. A publisher of such a run may still
 	// get messages confirmed, if the stream moves during a partition.
 	unreportedUntil protocol.Sequence
@@ -133,7 +137,7 @@ func (s *Subscription) startAtLatest() {
 // fixStart starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the
 // subscription and are no gap.
 func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
-	s.start.isFixed, s.start.fixedAt = true, s.now
+	s.start.isFixed, s.start.fixedAt, s.start.owedSince = true, s.now, s.now
 	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
 	s.order.recordStart()
 	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
@@ -149,13 +153,15 @@ func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
 
 // rewindToRun forgets a revoked run, and dials every relay again from below the run that has revoked it.
 func (s *Subscription) rewindToRun(run wire.Run) {
-	head, first := s.order.head, run.Generation.GetFirstSequence()
+	head, first, runChanges := s.order.head, run.Generation.GetFirstSequence(), s.order.branches.runChanges
 	s.order, s.start.best, s.loss.pending, s.loss.omittedUntil = orderState{}, LinkEvent{}, nil, 0
 	if head.Sequence >= first {
 		head = wire.Position{Sequence: first - 1}
 		s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, first
 		s.start.unreportedUntil = 0
 		s.emitAction(Action{Kind: ActionGap, Until: head.Sequence, IsUncertain: true, IsRewind: true})
+	} else {
+		s.order.branches.runChanges = runChanges
 	}
 	s.order.head, s.order.knownHead = head, head.Sequence
 	s.route.HasNewKeys = true

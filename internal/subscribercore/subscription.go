@@ -39,6 +39,8 @@ type Subscription struct {
 	loss      lossState
 	end       endState
 
+	branchPoll branchPoll
+
 	now, wakeAt time.Time
 	// heardAt is the arrival of the last frame on any link, and repairedAt that of the last repaired batch.
 	heardAt, repairedAt time.Time
@@ -83,6 +85,8 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 			s.rewindToRun(event.Link.Header.GetRun())
 		} else if relay != nil && relay.link != nil {
 			s.handleLinkEvent(relay, event.Link)
+		} else if relay != nil && relay == s.branchPoll.relay {
+			s.handleBranchPollEvent(&event.Link)
 		} else if departed != nil {
 			s.handleDepartedEvent(departed, event.Link)
 		}
@@ -113,6 +117,7 @@ func (s *Subscription) reconcile() {
 		} else {
 			s.maintainFeeds()
 			s.closeExcessBackups()
+			s.maintainBranchPoll()
 		}
 		s.maintainRepairs()
 		s.closeIdleBackups()
@@ -171,9 +176,7 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 		s.loss.currentAt = time.Time{}
 	}
 	isFirstCopy := s.acceptEvent(relay, event)
-	if event.Branch != nil {
-		s.acceptBranch(relay, *event.Branch)
-	}
+	s.acceptBranches(relay, &event)
 	s.recordRepairProgress(relay, event, isFirstCopy)
 	s.promoteResumedBackup(relay)
 	if isPrimary {
@@ -190,7 +193,7 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 }
 
 func (s *Subscription) resumeReading() {
-	s.isPaused = false
+	s.isPaused, s.branchPoll.expiresAt = false, s.now.Add(branchPollTimeout)
 	s.extendDrain()
 	for _, relay := range slices.Concat(s.relays, s.departed) {
 		if relay.link != nil {
@@ -205,6 +208,7 @@ func (s *Subscription) endSubscription() {
 		s.closeLink(relay)
 	}
 	s.closeDepartedLinks()
+	s.closeBranchPoll()
 	s.emitClaim()
 	s.emitAction(Action{Kind: ActionEnd})
 	s.hasEnded, s.wakeAt, s.order.buffer = true, time.Time{}, nil

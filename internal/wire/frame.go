@@ -37,6 +37,8 @@ const (
 	MaxStreamsPerAttach = 1000
 	// MaxPendingRepairs bounds the unanswered Repair frames of one connection.
 	MaxPendingRepairs = 64
+	// MaxBranchCount bounds the branches that a relay keeps, and so the proofs that a subscriber verifies after each reconnection.
+	MaxBranchCount = 16
 )
 
 // FrameType selects the encoding of a frame's body.

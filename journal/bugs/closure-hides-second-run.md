@@ -1,6 +1,6 @@
 # A second run stays hidden after the partition if the stream was closed during it
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the delivery.
 
@@ -12,10 +12,18 @@ If the stream is closed after the partition, or every path heals at once, it rep
 
 The [argument of impossibility](lasting-partition-hides-second-run.md) does not cover this: two honest relays of the last route have the line, and the subscriber reaches both.
 
-**Cause** (read, not traced). A closed stream has no peers in `listCurrentPeers` (internal/relay/proof_exchange.go), so no proofs are exchanged. The subscriber asks each
+**Cause.** A closed stream has no peers in `listCurrentPeers` (internal/relay/proof_exchange.go), so no proofs are exchanged. The subscriber asks each
 relay for its end, and those two answer with the hidden run's signed head. `isEndProven` (internal/subscribercore/end.go) only leaves them out of its count, and the other three
 prove the end. That head never reaches `acceptBranch`.
 
-**Not fixed.** Nothing was tried.
+**Fix.** A relay's last answer has all its branches, and both subscribers check those and its head. A restarted relay answers from its run file, which keeps a
+closed stream's record for the retention time. A relay that has missed the last route exchanges with the peers that it knows, because subscribers may not ask it.
+That fails if [none of them is on the last route](lasting-partition-hides-second-run.md).
 
-**Test.** test/reproductions/clients/closure-hides-second-run.sh.
+**Considered on paper.** An exchange after every closure takes n² dials for each stream, and ends after most subscriptions have.
+
+**Cost.** A subscription that began while a superseded publisher still reached a minority gets a possible gap at the closure, also without a move. Each relay makes one
+more ledger query for a closed stream.
+
+**Test.** The scenarios `branch_is_a_last_head` and `branch_of_a_restarted_relay_at_the_end` of both subscribers; `TestClosedStreamShowsItsBranchesAlsoAfterRestarts` and
+`TestRelayThatMissedTheLastRouteShowsItsRunToItsKnownPeers` in internal/relay. On real processes the gap also came after three restarts of the old majority.

@@ -15,27 +15,40 @@ Let X be the cut-off side, and Y the rest.
 2. In a second X has crashed. The standby must confirm, and a subscription that starts in its run must have no gap.
 3. In a third both run, and no packet passes. X has the inputs of the first history, and Y those of the second.
 
-So until a packet of X arrives, a message is confirmed that the subscriber neither receives nor reports. Three more cases have the inputs of a history without a loss:
+So until a packet of X arrives, a message is confirmed that the subscriber neither receives nor reports. Four more cases have the inputs of a history without a loss:
 
 | The subscriber reports nothing if | Because it looks like |
 |---|---|
 | Every host that had the message lies, never returns, or has crashed and lost it | The second history. |
 | The hidden run's last frame is dated before the subscription, through the error of a clock | A run that ended before the subscription. |
 | The publisher key was replaced before the subscription | A forgery by that key's thief, which could give every later subscription a gap. |
+| It resumes with `--after` a message that is later than the hidden run's last frame, or that no relay retains and whose successor is later | A consumer that first subscribed after that run had ended. A sequence number does not say when it did. |
 
-**Not covered by that argument.**
+An independent check could not break the argument for the time of the partition. It found the cases of `--after` and of a
+[closed stream](closure-hides-second-run.md) on real processes.
 
-- Only live feeds carry the proof. A primary that omits it and delivers everything else hides the run from a subscriber without a live backup.
-  The subscriber would have to poll the other relays, or a running publisher start an uncertain run. Neither was tried.
-- A proof under a replaced key is ignored by a subscription that began before the replacement too.
-- Only relays carry the proof. If each of the old majority crashes during the run, and hears of the move before it hears the publisher again, only the
-  publisher still has it. A clean stop keeps it.
-- A relay keeps the proofs of 16 runs. Whoever replays 16 later ones displaces it.
-- If both runs start in the same sixteenth of a second, neither supersedes the other at the exchange. A subscription that starts after it reports nothing.
-- Relays and subscribers of the second release neither send nor read the proofs.
-- A consumer that resumes with `--after` once the partition has ended gets no gap, because the hidden run's sequence is below its own.
-- The stream is [closed during the partition](closure-hides-second-run.md).
+**Fixed cases that the argument does not cover.** The scenarios run in both subscribers.
 
-An independent check found the last two on real processes, and could not break the argument for the time of the partition.
+| Case | Fix | Cost | Test |
+|---|---|---|---|
+| The primary withholds the proof, or never gets it | A subscription polls each backup once in the retention time. | A handshake every 150 to 300 s with five relays and the default epoch, and every 21 to 41 s with 30. At a full relay it can displace a reserve ticket or a backup. The gap waits for the poll. | `branch_that_only_the_last_backup_shows` |
+| The key is replaced after the subscription began | Relays keep the old key's proofs, ranked last, and announce those below their highest run. They move no head. | The key's thief can give those subscriptions a possible gap. | `branch_of_a_key_replaced_after_the_start`, `TestBranchOfAReplacedKeyIsAnnouncedOnlyBelowTheHighestRun` |
+| Both runs have one generation | Any frame or head proof of the other run counts as a branch, also in a poll. | | `branch_that_no_relay_announces_shares_the_generation` |
+| A consumer resumes with `--after` | Its start is dated by that message, whose proof the relay adds to `SubscribeAck`. | 162 bytes and a signature check for each resumed feed. Each resume from that message repeats the gap. | `branch_after_the_resumed_message` |
+| The old majority crashes, and its publisher survives | When it loses the stream, the publisher sends each relay the proof of its last confirmed batch, unless a majority still has it. It tries once, so a relay must be reachable then. | Up to 5 s in `Close` after a takeover. | `TestSupersededPublisherShowsAConfirmedBatchThatEveryRelayHasLost` |
+| A replay of 16 later runs displaces the proof | A relay ignores the last 1,024 runs from which its log descends. | Up to 24 KiB for a stream. | `TestReplayOfForwardedRunsDisplacesNoBranch` |
 
-**Test.** `TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently` in internal/publishercore is an expected failure.
+Two other fixes were rejected on paper. An uncertain run by a publisher that learns of the branch needs no polls, but any relay could then give every subscriber
+a gap by replaying an old proof. Dating a resume by the start of its run repeats the gap at every resume for as long as that run lasts.
+
+**Open cases that it does not cover.** Each test is an expected failure in internal/relay.
+
+| Case | Why it remains | Test |
+|---|---|---|
+| 16 later runs are replayed to every relay, and none remembers them, as after a restart | A frame does not show whether its run is an ancestor, so a relay must remember every run or keep every proof. A statement that it has dropped one is unsigned, and would let one liar cause gaps. | `TestReplayOfUnknownRunsDisplacesNoBranch` |
+| The publisher key is replaced twice during the partition | A route has only the last two keys, so nobody can verify the proof. Routes and grants would need every former key; that was not tried. | `TestBranchOfAKeyThatWasReplacedTwiceIsKept` |
+| The stream closes during the partition, and the old majority has left it and knows no relay of the last route, or has restarted without its route | The ledger keeps no relays of a closed stream. Storing them was not tried. | `TestRelayWithoutAPeerOnTheLastRouteShowsItsRun` |
+
+Relays and subscribers of the second release neither send nor read the proofs.
+
+**Test.** `TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently` in internal/publishercore is the expected failure for the time of the partition.

@@ -12,6 +12,15 @@ deliver every message. Each subscriber reports a possible gap, so `subscribe` ex
 **Cause.** The publisher cannot exclude that a standby has taken over on the three relays, so it starts an uncertain run. That is the stated cost of
 the fix for [move-during-partition-revives-run](move-during-partition-revives-run.md).
 
-**Not fixed.** Undoing that fix would bring back a silent loss, which is worse. Nothing else was tried.
+**No fix is possible** that keeps the report of a loss.
+
+1. In a first history the three relays crash, and nothing is lost.
+2. In a second they are cut off together with a standby. It has a majority of the route that it knows, so it confirms a message, as it must during a ledger outage.
+   Those hosts then fail for good.
+
+The publisher, the other relays, the ledger and the subscribers have the same inputs in both, so a subscriber reports a gap in both or in neither. The gap is the lesser fault.
+
+**Failed attempt.** Without the uncertain run, only the [exchange of proofs](outdated-route-confirms-second-run.md) would report the standby's run, and it needs one of
+the three to return. With that run removed, seven tests of internal/publishercore failed, among them `TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun`.
 
 **Test.** test/reproductions/clients/replaced-majority-gives-gap.sh.

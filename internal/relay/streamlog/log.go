@@ -169,6 +169,14 @@ func (l *Log) ProveHead() wire.HeadProof {
 	return wire.NewHeadProof(l.latestFrame)
 }
 
+// ProveMessage returns the proof of the retained batch that has the message sequence, or nil.
+func (l *Log) ProveMessage(sequence protocol.Sequence) wire.HeadProof {
+	if batch := l.ReadChunk(max(sequence, 1)-1, sequence).Frames; len(batch) > 0 {
+		return wire.NewHeadProof(batch)
+	}
+	return nil
+}
+
 // ProveRun returns the proof of the latest known frame of the highest run, or nil.
 func (l *Log) ProveRun() wire.HeadProof {
 	if l.runProof != nil {

@@ -1,12 +1,14 @@
-import { getHead, type Header, isMinorityRun } from "../wire/header.js";
+import type { Time } from "../time.js";
+import { getHead, type Header, isClaim, isMinorityRun } from "../wire/header.js";
 import { createPosition, getFirstSequence, getGeneration, getHigher, type Position, type Sequence } from "../wire/sequence.js";
+import { isLastAnswer } from "./end.js";
 import { ActionKind } from "./event.js";
-import { LinkEventKind } from "./link_event.js";
-import { acceptEvent, type OrderState } from "./order.js";
-import type { LinkedRelay } from "./relays.js";
+import { type LinkEvent, LinkEventKind } from "./link_event.js";
+import { deliverBatches, type OrderState } from "./order.js";
+import type { RelayState } from "./relays.js";
 import type { Core } from "./state.js";
 
-/** Bounds BranchState.runChanges. Beyond it the oldest two merge, which can only add a possible gap. */
+/** Bounds BranchState.runChanges and pending. Beyond it the oldest two changes merge, and a branch is reported at once. Either can only add a possible gap. */
 const maxRunChanges = 1024;
 
 /** A jump of the head. It passed the sequence numbers in (last, skippedUntil] without a delivery or a gap. */
@@ -44,24 +46,79 @@ export function recordRunChange({ head, uncertainAfter, uncertainBefore, branche
   runChanges.push({ last: head, skippedUntil: isReported ? 0n : batch.firstSequence - 1n });
 }
 
-/** Ignores a branch that ended before the subscription's start, and one that the thief of a replaced key can sign. */
-export function acceptBranch(core: Core, relay: LinkedRelay, branch: Header): void {
+/**
+ * Takes each signed frame of event that may belong to a run beside the delivered ones. A closed stream has no exchange, so the last
+ * answer of each relay counts with its head.
+ */
+export function acceptBranches(core: Core, relay: RelayState, event: LinkEvent): void {
+  if (!core.start.isFixed) return;
+  if ("afterBatch" in event && event.afterBatch) backdateStart(core, event.afterBatch);
+  if ("header" in event) {
+    backdateStart(core, event.header);
+    if (isLastAnswer(core, relay, event) || sharesGeneration(core.order.head, event.header)) recordBranch(core, event.header);
+  }
+  // The link may verify with a publisher key that was replaced before the closure.
+  if (event.kind === LinkEventKind.Closed && !isLastAnswer(core, relay, event)) return;
+  if ("branches" in event) event.branches?.forEach((branch) => acceptBranch(core, branch));
+}
+
+/** Dates a resumed subscription by the earliest known batch from mode.after on, because its consumer has been subscribed since that message. */
+function backdateStart(core: Core, batch: Header): void {
+  const { after } = core.config.mode;
+  if (after === undefined || batch.messageCount === 0 || getHead(batch).sequence < after) return;
+  core.start.owedSince = Math.min(core.start.owedSince, getLocalPublishTime(core, batch));
+  core.start.precedesKeyChange ||= batch.hasReplacedKey === true;
+}
+
+function getLocalPublishTime(core: Core, header: Header): Time {
+  return header.publishedAtMicros - core.timing.clockOffset;
+}
+
+function followsStart(core: Core, header: Header): boolean {
+  return getLocalPublishTime(core, header) >= core.start.owedSince;
+}
+
+/**
+ * Reports whether a majority follows the run of header, with the sequence numbers of the head's run. Neither run supersedes the other,
+ * so a relay may forward it without a branch.
+ */
+function sharesGeneration(head: Position, header: Header): boolean {
+  return header.runId !== head.runId && getGeneration(header.firstSequence) === getGeneration(head.sequence) && !isMinorityRun(header) && !isClaim(header);
+}
+
+/** Returns false for a branch that ended before the subscription's start, and for one of a key that was replaced before it. */
+function recordBranch(core: Core, branch: Header): boolean {
   const { pending, reportedUntil } = core.order.branches;
   const { after } = core.config.mode;
   const last = { ...getHead(branch) };
-  const followsStart = branch.publishedAtMicros - core.timing.clockOffset >= core.start.fixedAt;
-  if (!core.start.isFixed || branch.hasReplacedKey || last.sequence <= reportedUntil || (!followsStart && (after === undefined || last.sequence <= after))) return;
+  const isOwed = followsStart(core, branch) || (after !== undefined && last.sequence > after);
+  if (!isOwed || (branch.hasReplacedKey && !core.start.precedesKeyChange) || last.sequence <= reportedUntil) return false;
   // The field may state the end of the uncertainty.
   if (branch.messageCount === 0 && branch.isPreviousUncertain) last.runId = 0n;
   const index = pending.findIndex((other) => other.runId === last.runId && getGeneration(other.sequence) === getGeneration(last.sequence));
-  if (index < 0) pending.push(last);
-  else if (last.sequence > pending[index]!.sequence) pending[index] = last;
-  if (last.sequence <= core.head) return;
+  if (index >= 0) pending[index] = { ...last, sequence: getHigher(pending[index]!.sequence, last.sequence) };
+  else if (pending.length < maxRunChanges) pending.push(last);
+  else reportBranch(core, getGenerationEnd(last.sequence));
+  return true;
+}
+
+/** Repairs up to a branch above the head, unless the thief of a replaced key could have signed it. */
+function acceptBranch(core: Core, branch: Header): void {
+  const last = getHead(branch).sequence;
+  if (!recordBranch(core, branch) || last <= core.head || branch.hasReplacedKey) return;
   // The relays go on confirming the present run, so the head must stay in it.
-  if (isMinorityRun(branch)) return reportBranch(core, getGenerationEnd(last.sequence));
+  if (isMinorityRun(branch)) return reportBranch(core, getGenerationEnd(last));
   // The branch may have earlier runs below the head.
-  if (followsStart && last.sequence > getGenerationEnd(core.head)) core.start.unreportedUntil = getHigher(core.start.unreportedUntil, core.head);
-  acceptEvent(core, relay, { kind: LinkEventKind.Status, header: branch });
+  if (followsStart(core, branch) && last > getGenerationEnd(core.head)) core.start.unreportedUntil = getHigher(core.start.unreportedUntil, core.head);
+  core.order.raiseLatest(branch);
+  core.order.knownHead = getHigher(core.order.knownHead, last);
+  deliverBatches(core);
+}
+
+/** Reports the branches that the head will never reach. */
+export function reportPendingBranches(core: Core): void {
+  checkBranches(core);
+  for (const last of core.order.branches.pending) reportBranch(core, getGenerationEnd(last.sequence));
 }
 
 /** Reports each branch that the head has passed without a delivery or a gap. */

@@ -2,6 +2,8 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantPast } from "../time.js";
 import { emptyHeader, getHead, isSameRun } from "../wire/header.js";
 import { getHigher, maxSequence } from "../wire/sequence.js";
+import { reportPendingBranches } from "./branch.js";
+import { closeBranchPoll } from "./branch_poll.js";
 import { ensureFeed } from "./feeds.js";
 import { defaultConnectTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
@@ -25,12 +27,18 @@ export class RelayEnd {
 
 export function startDrain(core: Core): void {
   if (core.end) return;
+  closeBranchPoll(core);
   core.end = { closedAt: core.now, progressAt: core.now };
   for (const relay of core.relays) {
     relay.end = new RelayEnd();
     relay.failureCount = 0;
     relay.redialAt = distantPast;
   }
+}
+
+/** Reports whether event is what the relay has at the stream's closure. */
+export function isLastAnswer(core: Core, relay: RelayState, event: LinkEvent): boolean {
+  return event.kind === LinkEventKind.Closed && event.isUnassigned && core.end !== undefined && relay.dialedAt >= core.end.closedAt;
 }
 
 /** Takes the last event of a link, and reports whether it is the relay's first answer. */
@@ -72,6 +80,7 @@ export function maintainDrain(core: Core): boolean {
   if (!isComplete && !core.pollDeadline(core.end.progressAt + drainTimeout)) return false;
   if (core.start.isFixed) {
     skipMissing(core, getHigher(core.order.knownHead, getHead(core.order.latest).sequence));
+    reportPendingBranches(core);
     if (!isProven) reportPossibleGap(core, maxSequence);
   }
   return true;

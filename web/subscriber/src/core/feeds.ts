@@ -165,7 +165,7 @@ function getResumePosition(core: Core, relay: RelayState): Sequence {
   return relay === core.primary ? getLower(core.loss.pending[0]?.header.previous.sequence ?? core.head, core.head) : core.order.knownHead;
 }
 
-function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {
+export function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {
   relay.link.setMode(core.now, mode);
   relay.neededAt = core.now;
   core.emitAction({ kind: ActionKind.SetMode, relay: relay.id, mode });

@@ -4,7 +4,7 @@ import type { Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 
 /** What a link asks of its relay. */
-export type Mode = { start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined };
+export type Mode = { start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined } | { start: Start.REPAIR_ONLY; after: Sequence | undefined };
 
 export enum LinkEventKind {
   Tick,
@@ -30,9 +30,9 @@ export type LinkEvent =
   | FrameEvent
   | { kind: LinkEventKind.Invalid; error?: Error }
   | { kind: LinkEventKind.Gap; after: Sequence; until: Sequence }
-  | { kind: LinkEventKind.Status; isStalled: boolean; branch?: Header | undefined }
+  | { kind: LinkEventKind.Status; isStalled: boolean; branches?: Header[] }
   | { kind: LinkEventKind.Pong | LinkEventKind.RepairEnd; head: Sequence }
-  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; error?: Error };
+  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; branches?: Header[]; error?: Error };
 
 export interface AckEvent {
   kind: LinkEventKind.Ack;
@@ -43,6 +43,9 @@ export interface AckEvent {
   isRestored?: boolean;
   /** Others than the relay can alter the connection's frames. */
   isUnauthenticated: boolean;
+  branches?: Header[];
+  /** SubscribeAck.after_proof. */
+  afterBatch?: Header | undefined;
 }
 
 export interface FrameEvent {

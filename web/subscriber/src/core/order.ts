@@ -53,6 +53,12 @@ export class OrderState {
     return this.knownHead > this.head.sequence;
   }
 
+  raiseLatest(header: Header): void {
+    if (!isAfter(header, this.latest)) return;
+    this.latest = header;
+    this.isLatestPending = true;
+  }
+
   /** Returns false for a duplicate. */
   insertBatch(batch: BufferedBatch): boolean {
     const { index, exists } = searchBatches(this.buffer, batch.header.firstSequence);
@@ -75,14 +81,11 @@ export class OrderState {
 }
 
 /** Takes what a link event proves or carries. Returns true for the first copy of a batch. */
-export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent | { kind: LinkEventKind.Status; header: Header }): boolean {
+export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent): boolean {
   if (!("header" in event) || event.header.runId === 0n) return false;
   const { order } = core;
   let passed = getHead(event.header).sequence;
-  if (isAfter(event.header, order.latest)) {
-    order.latest = event.header;
-    order.isLatestPending = true;
-  }
+  order.raiseLatest(event.header);
   // Without a feed on this link, that of another is about to deliver these messages.
   if (event.kind === LinkEventKind.Ack) passed = relay.link.hasFeed ? getLower(passed, event.after) : 0n;
   order.knownHead = getHigher(order.knownHead, passed);

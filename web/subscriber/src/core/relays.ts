@@ -2,6 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
+import { closeBranchPoll } from "./branch_poll.js";
 import { departRelay, redialDepartedRelay, takeRelay } from "./departure.js";
 import { recordDetachedBacklog } from "./detached_backlog.js";
 import { RelayEnd, startDrain } from "./end.js";
@@ -21,7 +22,7 @@ const firstRedialDelay = 100 * millisecond;
 /** This, or a twentieth of an epoch if that is less, bounds the time between dials of the primary. */
 const maxRedialDelay = 5 * second;
 /** Bounds the growth of the connect timeout, which lets a very slow path connect in the end. */
-const maxTimeoutFactor = 3;
+export const maxTimeoutFactor = 3;
 
 export class RelayState {
   /** Undefined while there is no connection or dial. */
@@ -63,6 +64,9 @@ export type LinkedRelay = RelayState & { link: Link };
 
 /** Keeps the links and the order of the relays that remain. */
 export function setRoute(core: Core, route: Route): void {
+  const polled = core.branchPoll.relay;
+  if (polled && (route.hasNewKeys || !route.relays.includes(polled.id))) closeBranchPoll(core);
+  if (route.hasNewPublisherKey && core.start.isFixed) core.start.precedesKeyChange = true;
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
   const relays: RelayState[] = [];
   const closedFeeds: RelayId[] = [];
@@ -104,6 +108,7 @@ export function ensureLink(core: Core, relay: RelayState, mode: Mode, pass = new
 }
 
 export function dialRelay(core: Core, relay: RelayState, mode: Mode): void {
+  if (relay === core.branchPoll.relay) closeBranchPoll(core);
   if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
   const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
   relay.link = new Link(core.now, core.timing, mode, timeout);

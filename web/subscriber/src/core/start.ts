@@ -22,6 +22,10 @@ export class StartState {
   best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
+  /** The publish time from which every message is delivered or reported. It is at most fixedAt. */
+  owedSince = distantFuture;
+  /** The replaced publisher key was the current one after owedSince. */
+  precedesKeyChange = false;
   /**
    * Ends the runs before the start, until a gap has covered them. A publisher of such a run may still get messages confirmed,
    * if the stream moves during a partition.
@@ -114,7 +118,7 @@ function startAtLatest(core: Core): void {
 function fixStart(core: Core, head: Position, proof: Header): void {
   const { order } = core;
   core.start.isFixed = true;
-  core.start.fixedAt = core.now;
+  core.start.fixedAt = core.start.owedSince = core.now;
   order.head = head;
   order.knownHead = getHigher(order.knownHead, head.sequence);
   recordStart(order);
@@ -128,6 +132,7 @@ function fixStart(core: Core, head: Position, proof: Header): void {
 /** Forgets a revoked run, and dials every relay again from below the run of header, which has revoked it. */
 export function rewindToRun(core: Core, header: Header): void {
   let { head } = core.order;
+  const { runChanges } = core.order.branches;
   const first = header.firstSequence - getIndexInRun(header.firstSequence) + 1n;
   core.order = new OrderState();
   core.start.best = new StartState().best;
@@ -139,7 +144,7 @@ export function rewindToRun(core: Core, header: Header): void {
     core.order.uncertainBefore = first;
     core.start.unreportedUntil = 0n;
     core.emitAction({ kind: ActionKind.Gap, after: 0n, until: head.sequence, isUncertain: true, isRewind: true });
-  }
+  } else core.order.branches.runChanges = runChanges;
   core.order.head = head;
   core.order.knownHead = head.sequence;
   setRoute(core, { ...core.route, hasNewKeys: true });

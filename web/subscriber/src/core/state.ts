@@ -1,5 +1,6 @@
 import { distantFuture, distantPast, type Duration, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
+import { BranchPoll } from "./branch_poll.js";
 import type { Action, RelayId, Route } from "./event.js";
 import { FeedState } from "./feeds.js";
 import type { Timing } from "./link.js";
@@ -27,6 +28,7 @@ export class Core {
   readonly start = new StartState();
   order = new OrderState();
   readonly feeds = new FeedState();
+  readonly branchPoll = new BranchPoll();
   loss: LossState;
 
   now = distantPast;

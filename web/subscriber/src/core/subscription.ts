@@ -3,7 +3,8 @@
 
 import { distantFuture, type Time } from "../time.js";
 import { isRevokedBy } from "../wire/header.js";
-import { acceptBranch, checkBranches } from "./branch.js";
+import { acceptBranches, checkBranches } from "./branch.js";
+import { closeBranchPoll, handleBranchPollEvent, maintainBranchPoll, restartBranchPollTimer } from "./branch_poll.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
 import { promoteResumedBackup } from "./detached_backlog.js";
 import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
@@ -42,6 +43,7 @@ function handleEvent(core: Core, event: Event): void {
       const admitted = admitLinkEvent(core, departed ?? relay, event.link);
       if (!admitted) return;
       if ("header" in admitted && isRevokedBy(core.order.latest, admitted.header)) return rewindToRun(core, admitted.header);
+      if (relay && relay === core.branchPoll.relay) return handleBranchPollEvent(core, relay, admitted);
       return departed ? handleDepartedEvent(core, departed, admitted) : handleLinkEvent(core, relay, admitted);
     }
     case EventKind.Pause:
@@ -71,6 +73,7 @@ function reconcileLinks(core: Core): void {
     } else {
       maintainFeeds(core);
       closeExcessBackups(core);
+      maintainBranchPoll(core);
     }
     maintainRepairs(core);
     closeIdleBackups(core);
@@ -94,7 +97,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isPrimary) recordPrimaryFault(core, event, fault);
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
-  if (event.kind === LinkEventKind.Status && event.branch) acceptBranch(core, relay, event.branch);
+  acceptBranches(core, relay, event);
   recordRepairProgress(core, relay, event, isFirstCopy);
   promoteResumedBackup(core, relay);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
@@ -105,6 +108,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
 
 function resumeReading(core: Core): void {
   core.isPaused = false;
+  restartBranchPollTimer(core);
   core.extendDrain();
   for (const { link, repair } of [...core.relays, ...core.departed.values()]) {
     if (!link) continue;
@@ -116,6 +120,7 @@ function resumeReading(core: Core): void {
 function endSubscription(core: Core): void {
   for (const relay of core.relays) closeLink(core, relay);
   closeDepartedLinks(core);
+  closeBranchPoll(core);
   emitClaim(core);
   core.emitAction({ kind: ActionKind.End });
   core.hasEnded = true;

@@ -10,7 +10,7 @@ import type { Sequence } from "../wire/sequence.js";
 import { encodeProof } from "../wire/ticket.js";
 import { createHeadProof } from "../wire/verifier.js";
 import { getTime } from "./clock.js";
-import { createInvalidEvent, decodeEvents } from "./decode_event.js";
+import { createInvalidEvent, decodeEvents, verifyProofs } from "./decode_event.js";
 import { convertToError } from "./errors.js";
 import { FrameReader } from "./frame_reader.js";
 import type { Grant } from "./grant.js";
@@ -156,7 +156,8 @@ export class RelayLink {
     const header = close && (await this.config.grant.verifier.verifyProof(close.headProof).catch(() => undefined));
     const isUnassigned = close?.code === control.CloseCode.NOT_ASSIGNED;
     const isFinal = isUnassigned && header !== undefined && !close.headUncertain;
-    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned, isFinal };
+    const branches = await verifyProofs(this.config.grant.verifier, close?.branchProofs ?? []);
+    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned, isFinal, branches };
     return this.isAccepted && error instanceof InvalidFrameError ? [createInvalidEvent(error), closed] : [closed];
   }
 

@@ -1,0 +1,150 @@
+package subscribercore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+var pollPeriod = wire.GetRetentionTime(epochLength)
+
+// closeStreamBeside ends the stream with answer from the last relay, and with the latest frame from the others.
+func (m *model) closeStreamBeside(answer LinkEvent) {
+	m.leaveStream(m.relays, m.latest)
+	m.relays[len(m.relays)-1].leaveStream(answer)
+	m.sendFinalRoute()
+	m.advance(time.Second)
+	require.Len(m.t, m.listActions(ActionEnd), 1)
+}
+
+func (m *model) replaceKeyAndRestart() {
+	route := m.route
+	route.HasNewKeys, route.HasNewPublisherKey = true, true
+	m.step(Event{Kind: EventRoute, Route: &route})
+	m.skipRun()
+}
+
+// startStandby returns the superseded run, and the mode that resumes after the standby's first batch.
+func (m *model) startStandby() (superseded *run, mode Mode) {
+	m.publishBatches(1, time.Second)
+	superseded = new(*m.run)
+	m.startPublisher(true)
+	m.publishBatches(1, time.Second)
+	return superseded, Mode{Start: StartAfter, After: m.getHead()}
+}
+
+func TestBranchSourceScenarios(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *model){
+		"branch_is_a_last_head": func(_ *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{})
+			m.closeStreamBeside(LinkEvent{IsFinal: true, Header: hidden})
+			m.requireOneGapAround(hidden)
+		},
+		"branch_of_a_restarted_relay_at_the_end": func(_ *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{})
+			m.closeStreamBeside(LinkEvent{Branches: []wire.Header{hidden}})
+			m.requireOneGapAround(hidden)
+		},
+		"branch_that_was_delivered_is_no_gap_at_the_end": func(_ *testing.T, m *model) {
+			m.subscribeAboveHiddenRun(Config{})
+			m.publishBatches(2, time.Second)
+			m.skipRun()
+			m.closeStreamBeside(LinkEvent{IsFinal: true, Header: m.batches[2], Branches: m.batches})
+			m.requireNoGap()
+		},
+		"branch_that_only_the_last_backup_shows": func(t *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{})
+			m.relays[1].setBehavior(behavior{isFrozen: true})
+			m.relays[2].setBehavior(behavior{isDown: true})
+			m.relays[3].branches = []wire.Header{hidden}
+			m.advance(pollPeriod)
+			m.requireOneGapAround(hidden)
+			require.Empty(t, m.listActions(ActionFault))
+			require.Equal(t, 2, m.maxLinkCount)
+		},
+		"branch_that_no_relay_announces_shares_the_generation": func(_ *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.subscribeInFirstRun()
+			other := startRun(1, wire.Position{}, true)
+			other.next.RunID++
+			hidden := m.hideBatches(other)
+			m.relays[3].stalledAt = &hidden
+			m.advance(pollPeriod)
+			m.requireOneGapAround(hidden)
+		},
+		"branch_of_a_key_replaced_after_the_start": func(_ *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{})
+			m.replaceKeyAndRestart()
+			hidden.HasReplacedKey = true
+			m.announceBranches(hidden)
+			m.requireOneGapAround(hidden)
+		},
+		"branch_of_a_replaced_key_leaves_the_head": func(_ *testing.T, m *model) {
+			m.subscribeInFirstRun()
+			m.replaceKeyAndRestart()
+			hidden := m.hideBatches(startRun(9, wire.Position{}, true))
+			hidden.HasReplacedKey = true
+			m.announceBranches(hidden)
+			m.publishBatches(4, repairTimeout)
+			m.requireNoGap()
+			m.closeStreamBeside(LinkEvent{})
+			m.requireOneGapAround(hidden)
+		},
+		"branch_after_the_resumed_message": func(_ *testing.T, m *model) {
+			superseded, mode := m.startStandby()
+			hidden := m.hideBatches(superseded)
+			m.subscribe(Config{Mode: mode})
+			m.announceBranches(hidden)
+			m.requireOneGapAround(hidden)
+		},
+		"branch_after_the_successor_of_an_evicted_message": func(_ *testing.T, m *model) {
+			superseded, mode := m.startStandby()
+			m.discardHistory()
+			m.publishBatches(1, time.Second)
+			hidden := m.hideBatches(superseded)
+			m.subscribe(Config{Mode: mode})
+			m.announceBranches(hidden)
+			m.requireOneGapAround(hidden)
+		},
+		"branch_before_the_resumed_message": func(_ *testing.T, m *model) {
+			_, mode := m.startStandby()
+			m.subscribe(Config{Mode: mode})
+			m.announceBranches(m.batches...)
+			m.requireNoGap()
+		},
+	})
+}
+
+func TestBackupThatKeepsRepairingIsAskedForBranches(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 2)
+	m.route.EpochLength = 150 * time.Second
+	hidden := m.subscribeAboveHiddenRun(Config{})
+	m.core.dialRelay(m.core.relays[1], Mode{Start: StartRepairOnly})
+	m.relays[1].execute(Action{Kind: ActionDial, Mode: Mode{Start: StartRepairOnly}})
+	for range wire.GetRetentionTime(m.route.EpochLength) / time.Second {
+		m.core.relays[1].neededAt = m.now
+		m.publishBatches(1, time.Second)
+		m.relays[1].branches = []wire.Header{hidden}
+	}
+	require.Len(t, m.listActions(ActionDial), 1)
+	m.requireOneGapAround(hidden)
+}
+
+func TestPendingBranchesAreBounded(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 3)
+	m.subscribeInFirstRun()
+	m.replaceKeyAndRestart()
+	var forged wire.Header
+	for index := range maxRunChanges + 1 {
+		forged = m.hideBatches(startRun(9+index, wire.Position{}, true))
+		forged.HasReplacedKey = true
+		m.announceBranches(forged)
+	}
+	m.requireOneGapAround(forged)
+	require.Empty(t, m.core.order.branches.pending)
+}
