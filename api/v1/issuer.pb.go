@@ -983,6 +983,96 @@ func (*ForwardClaimsResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
 }
 
+type ReleaseReplacedTicketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only stream_id, subscriber_key and expires_at_ms.
+	Tickets       []*Ticket `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseReplacedTicketsRequest) Reset() {
+	*x = ReleaseReplacedTicketsRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseReplacedTicketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseReplacedTicketsRequest) ProtoMessage() {}
+
+func (x *ReleaseReplacedTicketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseReplacedTicketsRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseReplacedTicketsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReleaseReplacedTicketsRequest) GetTickets() []*Ticket {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+type ReleaseReplacedTicketsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the request that this issuer counted until now.
+	Tickets       []*Ticket `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseReplacedTicketsResponse) Reset() {
+	*x = ReleaseReplacedTicketsResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseReplacedTicketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseReplacedTicketsResponse) ProtoMessage() {}
+
+func (x *ReleaseReplacedTicketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseReplacedTicketsResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseReplacedTicketsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReleaseReplacedTicketsResponse) GetTickets() []*Ticket {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
 type RestorePayloadSecretRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sponsor's previous_service_key.
@@ -995,7 +1085,7 @@ type RestorePayloadSecretRequest struct {
 
 func (x *RestorePayloadSecretRequest) Reset() {
 	*x = RestorePayloadSecretRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1097,7 @@ func (x *RestorePayloadSecretRequest) String() string {
 func (*RestorePayloadSecretRequest) ProtoMessage() {}
 
 func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1110,7 @@ func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretRequest.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestorePayloadSecretRequest) GetServiceKey() []byte {
@@ -1045,7 +1135,7 @@ type RestorePayloadSecretResponse struct {
 
 func (x *RestorePayloadSecretResponse) Reset() {
 	*x = RestorePayloadSecretResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1147,7 @@ func (x *RestorePayloadSecretResponse) String() string {
 func (*RestorePayloadSecretResponse) ProtoMessage() {}
 
 func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1160,7 @@ func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretResponse.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
 }
 
 type GetPayloadSecretsRequest struct {
@@ -1084,7 +1174,7 @@ type GetPayloadSecretsRequest struct {
 
 func (x *GetPayloadSecretsRequest) Reset() {
 	*x = GetPayloadSecretsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1186,7 @@ func (x *GetPayloadSecretsRequest) String() string {
 func (*GetPayloadSecretsRequest) ProtoMessage() {}
 
 func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1199,7 @@ func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsRequest.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetPayloadSecretsRequest) GetServiceKey() []byte {
@@ -1136,7 +1226,7 @@ type GetPayloadSecretsResponse struct {
 
 func (x *GetPayloadSecretsResponse) Reset() {
 	*x = GetPayloadSecretsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1238,7 @@ func (x *GetPayloadSecretsResponse) String() string {
 func (*GetPayloadSecretsResponse) ProtoMessage() {}
 
 func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1251,7 @@ func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsResponse.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetPayloadSecretsResponse) GetSharedKeys() [][]byte {
@@ -1199,7 +1289,7 @@ type AccountClaim struct {
 
 func (x *AccountClaim) Reset() {
 	*x = AccountClaim{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1301,7 @@ func (x *AccountClaim) String() string {
 func (*AccountClaim) ProtoMessage() {}
 
 func (x *AccountClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1314,7 @@ func (x *AccountClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
 func (*AccountClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountClaim) GetAccount() uint64 {
@@ -1385,7 +1475,11 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\x12\x19\n" +
 	"\bbatch_id\x18\x03 \x01(\x04R\abatchId\"\x17\n" +
-	"\x15ForwardClaimsResponse\"]\n" +
+	"\x15ForwardClaimsResponse\"P\n" +
+	"\x1dReleaseReplacedTicketsRequest\x12/\n" +
+	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"Q\n" +
+	"\x1eReleaseReplacedTicketsResponse\x12/\n" +
+	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"]\n" +
 	"\x1bRestorePayloadSecretRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12\x1d\n" +
@@ -1413,13 +1507,14 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\ais_late\x18\x14 \x01(\bR\x06isLate\x12!\n" +
 	"\freceipt_hash\x18\x15 \x01(\x06R\vreceiptHash\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
-	" \x01(\x01R\x10maxRelayOutageMs2\xba\x05\n" +
+	" \x01(\x01R\x10maxRelayOutageMs2\xb1\x06\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
 	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
 	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12Z\n" +
-	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponse\x12o\n" +
+	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponse\x12u\n" +
+	"\x16ReleaseReplacedTickets\x12,.streamjury.v1.ReleaseReplacedTicketsRequest\x1a-.streamjury.v1.ReleaseReplacedTicketsResponse\x12o\n" +
 	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponse\x12f\n" +
 	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
@@ -1435,68 +1530,74 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
-	(*IssueTicketRequest)(nil),           // 0: streamjury.v1.IssueTicketRequest
-	(*IssueTicketResponse)(nil),          // 1: streamjury.v1.IssueTicketResponse
-	(*Grant)(nil),                        // 2: streamjury.v1.Grant
-	(*PayloadKey)(nil),                   // 3: streamjury.v1.PayloadKey
-	(*ReleaseTicketRequest)(nil),         // 4: streamjury.v1.ReleaseTicketRequest
-	(*ReleaseTicketResponse)(nil),        // 5: streamjury.v1.ReleaseTicketResponse
-	(*SubmitReceiptRequest)(nil),         // 6: streamjury.v1.SubmitReceiptRequest
-	(*SubmitReceiptResponse)(nil),        // 7: streamjury.v1.SubmitReceiptResponse
-	(*IssueAuditTicketsRequest)(nil),     // 8: streamjury.v1.IssueAuditTicketsRequest
-	(*AuditTicketOrder)(nil),             // 9: streamjury.v1.AuditTicketOrder
-	(*IssueAuditTicketsResponse)(nil),    // 10: streamjury.v1.IssueAuditTicketsResponse
-	(*AuditTicketBatch)(nil),             // 11: streamjury.v1.AuditTicketBatch
-	(*ForwardClaimsRequest)(nil),         // 12: streamjury.v1.ForwardClaimsRequest
-	(*ForwardClaimsResponse)(nil),        // 13: streamjury.v1.ForwardClaimsResponse
-	(*RestorePayloadSecretRequest)(nil),  // 14: streamjury.v1.RestorePayloadSecretRequest
-	(*RestorePayloadSecretResponse)(nil), // 15: streamjury.v1.RestorePayloadSecretResponse
-	(*GetPayloadSecretsRequest)(nil),     // 16: streamjury.v1.GetPayloadSecretsRequest
-	(*GetPayloadSecretsResponse)(nil),    // 17: streamjury.v1.GetPayloadSecretsResponse
-	(*AccountClaim)(nil),                 // 18: streamjury.v1.AccountClaim
-	(*Ticket)(nil),                       // 19: streamjury.v1.Ticket
-	(*StreamRoute)(nil),                  // 20: streamjury.v1.StreamRoute
-	(*ReportRight)(nil),                  // 21: streamjury.v1.ReportRight
-	(*WithholdingReceipt)(nil),           // 22: streamjury.v1.WithholdingReceipt
+	(*IssueTicketRequest)(nil),             // 0: streamjury.v1.IssueTicketRequest
+	(*IssueTicketResponse)(nil),            // 1: streamjury.v1.IssueTicketResponse
+	(*Grant)(nil),                          // 2: streamjury.v1.Grant
+	(*PayloadKey)(nil),                     // 3: streamjury.v1.PayloadKey
+	(*ReleaseTicketRequest)(nil),           // 4: streamjury.v1.ReleaseTicketRequest
+	(*ReleaseTicketResponse)(nil),          // 5: streamjury.v1.ReleaseTicketResponse
+	(*SubmitReceiptRequest)(nil),           // 6: streamjury.v1.SubmitReceiptRequest
+	(*SubmitReceiptResponse)(nil),          // 7: streamjury.v1.SubmitReceiptResponse
+	(*IssueAuditTicketsRequest)(nil),       // 8: streamjury.v1.IssueAuditTicketsRequest
+	(*AuditTicketOrder)(nil),               // 9: streamjury.v1.AuditTicketOrder
+	(*IssueAuditTicketsResponse)(nil),      // 10: streamjury.v1.IssueAuditTicketsResponse
+	(*AuditTicketBatch)(nil),               // 11: streamjury.v1.AuditTicketBatch
+	(*ForwardClaimsRequest)(nil),           // 12: streamjury.v1.ForwardClaimsRequest
+	(*ForwardClaimsResponse)(nil),          // 13: streamjury.v1.ForwardClaimsResponse
+	(*ReleaseReplacedTicketsRequest)(nil),  // 14: streamjury.v1.ReleaseReplacedTicketsRequest
+	(*ReleaseReplacedTicketsResponse)(nil), // 15: streamjury.v1.ReleaseReplacedTicketsResponse
+	(*RestorePayloadSecretRequest)(nil),    // 16: streamjury.v1.RestorePayloadSecretRequest
+	(*RestorePayloadSecretResponse)(nil),   // 17: streamjury.v1.RestorePayloadSecretResponse
+	(*GetPayloadSecretsRequest)(nil),       // 18: streamjury.v1.GetPayloadSecretsRequest
+	(*GetPayloadSecretsResponse)(nil),      // 19: streamjury.v1.GetPayloadSecretsResponse
+	(*AccountClaim)(nil),                   // 20: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                         // 21: streamjury.v1.Ticket
+	(*StreamRoute)(nil),                    // 22: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),                    // 23: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),             // 24: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
-	19, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
-	20, // 1: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
+	21, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	22, // 1: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
 	2,  // 2: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	19, // 3: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	20, // 4: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	19, // 5: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
+	21, // 3: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	22, // 4: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	21, // 5: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
 	3,  // 6: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	21, // 7: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	19, // 8: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	19, // 9: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	22, // 10: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	23, // 7: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	21, // 8: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	21, // 9: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	24, // 10: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
 	9,  // 11: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
 	11, // 12: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	20, // 13: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	19, // 14: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	18, // 15: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
-	0,  // 16: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	4,  // 17: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	6,  // 18: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
-	8,  // 19: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	12, // 20: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
-	14, // 21: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	16, // 22: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
-	1,  // 23: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 24: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 25: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 26: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 27: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	15, // 28: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	17, // 29: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 13: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	21, // 14: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	20, // 15: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	21, // 16: streamjury.v1.ReleaseReplacedTicketsRequest.tickets:type_name -> streamjury.v1.Ticket
+	21, // 17: streamjury.v1.ReleaseReplacedTicketsResponse.tickets:type_name -> streamjury.v1.Ticket
+	0,  // 18: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
+	4,  // 19: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	6,  // 20: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	8,  // 21: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	12, // 22: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
+	14, // 23: streamjury.v1.IssuerService.ReleaseReplacedTickets:input_type -> streamjury.v1.ReleaseReplacedTicketsRequest
+	16, // 24: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	18, // 25: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	1,  // 26: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 27: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 28: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 29: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 30: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	15, // 31: streamjury.v1.IssuerService.ReleaseReplacedTickets:output_type -> streamjury.v1.ReleaseReplacedTicketsResponse
+	17, // 32: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	19, // 33: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_issuer_proto_init() }
@@ -1516,7 +1617,7 @@ func file_streamjury_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -141,6 +141,10 @@ type audience struct {
 	coveredPercent uint32
 	// maxAccessDuration is the longest of the leases.
 	maxAccessDuration time.Duration
+	// remoteReleases is ordered oldest first.
+	remoteReleases []remoteRelease
+	// The times of the last two calls of removeExpired.
+	previousTickAt, lastTickAt protocol.Timestamp
 }
 
 func newAudience() *audience {
@@ -227,7 +231,8 @@ func (a *audience) removeInherited(slot protocol.Slot) {
 
 func (a *audience) removeExpired(now protocol.Timestamp) {
 	var totalWeight, webSocketWeight float64
-	a.maxAccessDuration = 0
+	a.maxAccessDuration, a.previousTickAt, a.lastTickAt = 0, a.lastTickAt, now
+	a.remoteReleases = slices.DeleteFunc(a.remoteReleases, func(release remoteRelease) bool { return release.expiresAt <= now })
 	for subscriber, held := range a.leases {
 		if held.expiresAt <= now {
 			a.removeLease(subscriber)

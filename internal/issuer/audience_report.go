@@ -141,6 +141,9 @@ func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraff
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for stream, figures := range reported {
+		if a := t.audiences[stream]; a != nil {
+			a.removeReportedReleases(t.reported[stream].otherCounts, figures.otherCounts)
+		}
 		if known := t.reported[stream]; figures.expiredRate > 0 && figures.expiredRate == known.expiredRate {
 			figures.messagesPerEpoch = known.messagesPerEpoch
 			reported[stream] = figures

@@ -50,7 +50,7 @@ func (i *Issuer) routeAuditRequest(ctx context.Context, caller identity.PublicKe
 		forwardContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
 		defer cancel()
 		request.AuditorKey = caller.Bytes()
-		keeper := issuerclient.Issuer{Address: addresses[index], Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
+		keeper := i.getPeer(addresses[index])
 		response, err := issuerclient.Call(forwardContext, i.config.Peers, keeper, apiv1connect.IssuerServiceClient.IssueAuditTickets, request)
 		isRefusal := connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && connect.CodeOf(err) != connect.CodeDeadlineExceeded
 		if err == nil || isRefusal {

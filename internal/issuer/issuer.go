@@ -85,6 +85,8 @@ type Issuer struct {
 	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
 	tickets      *prometheus.CounterVec
 
+	replacedTickets *replacedTicketTable
+
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
 	// closedStreams maps a protocol.StreamID to a *closedStream.
@@ -107,7 +109,7 @@ func New(config Config) (*Issuer, error) {
 	issuer := &Issuer{
 		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey), budgets: newBudgetTable(),
 		audiences: newAudienceTable(config.MaxTickets, config.MaxTicketsPerSubject, getMaxLeaseDuration(epochLength)),
-		auditors:  newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(),
+		auditors:  newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(), replacedTickets: newReplacedTicketTable(),
 		receipts: newReceiptTable(config.Ledger.Genesis().GetParameters(), config.MaxTickets), secrets: secrets,
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, audit or refused.",
@@ -126,9 +128,11 @@ func (i *Issuer) Run(ctx context.Context) {
 	defer i.receipts.saveClaims()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	submissionTicks, deliveryTicks := make(chan struct{}, 1), make(chan struct{}, 1)
+	submissionTicks, deliveryTicks, announcementTicks := make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	defer close(submissionTicks)
 	defer close(deliveryTicks)
+	defer close(announcementTicks)
+	tasks.Go(func() { i.announceReplacedTickets(ctx, announcementTicks) })
 	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
 	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
@@ -153,7 +157,7 @@ func (i *Issuer) Run(ctx context.Context) {
 		i.audiences.refreshLoads(routes.Routes, routes.reportsAudience, now)
 		i.auditTickets.removeExpired(now)
 		i.advanceWithholding(routes, now)
-		for _, ticks := range []chan struct{}{submissionTicks, deliveryTicks} {
+		for _, ticks := range []chan struct{}{submissionTicks, deliveryTicks, announcementTicks} {
 			select {
 			case ticks <- struct{}{}:
 			default:

@@ -113,7 +113,7 @@ func (i *Issuer) listMissingSecrets(routes *routeTable, replacedKey identity.Pub
 }
 
 func (i *Issuer) fetchSecrets(ctx context.Context, address string, replacedKey identity.PublicKey, publisherKeys [][]byte) error {
-	peer := issuerclient.Issuer{Address: address, Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
+	peer := i.getPeer(address)
 	for batch := range slices.Chunk(publisherKeys, maxFetchedSecrets) {
 		request := &apiv1.GetPayloadSecretsRequest{ServiceKey: replacedKey.Bytes(), PublisherKeys: batch}
 		response, err := issuerclient.Call(ctx, i.config.Peers, peer, apiv1connect.IssuerServiceClient.GetPayloadSecrets, request)

@@ -42,6 +42,8 @@ type leaseTerms struct {
 	reportProbability float64
 	// minReceiptProbability is 0 without the right to send receipts.
 	minReceiptProbability float64
+	// hasMoved is true for the first grant of a subscriber that came from another issuer.
+	hasMoved bool
 }
 
 func (t *audienceTable) openLoadLocked(relay *apiv1.RelayEndpoint) *relayLoad {
@@ -58,7 +60,7 @@ func (t *audienceTable) openPrimaryLoadLocked(route *apiv1.StreamRoute, slot pro
 
 func (t *audienceTable) drawTermsLocked(a *audience, request leaseRequest, held *lease) leaseTerms {
 	route := request.route
-	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot}
+	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot, hasMoved: request.previous != nil && held.movedAt == request.now}
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
 	serviceShare := ticket.GetServiceShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
 	terms.reportProbability = ticket.GetReportProbability(serviceShare, load.streamCount, float64(a.getPosition(held.slot).GetWeightedCount()))

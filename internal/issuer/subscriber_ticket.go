@@ -122,6 +122,10 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
+	// A relay sees its subscribers' tickets, and must not be able to end their right to withhold.
+	if terms.hasMoved && i.getRoutes().reportsAudience(stream.ID) && renewal.isKeyHolder() {
+		i.replacedTickets.addTicket(leaseID{stream.ID, subscriber}, protocol.Timestamp(renewal.previous.GetExpiresAtMs()))
+	}
 	grant := &apiv1.Grant{
 		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route,
 		Ticket: stream.Issue(i.config.ServiceKey, terms.slot, subscriber, renewal.expiresAt),

@@ -18,7 +18,6 @@ import (
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
-	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/withholding"
 )
 
@@ -121,6 +120,7 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	}
 	if isHome {
 		a := t.openAudienceLocked(route)
+		a.subtractMoved(load.Positions)
 		resumed := make([]accountMix, len(relays))
 		for _, held := range a.leases {
 			if held.isReleased || !held.isBilled() && !held.isResumed {
@@ -161,8 +161,8 @@ func findPrimaryPosition(route *apiv1.StreamRoute, slot protocol.Slot) int {
 
 // ForwardClaims implements the RPC of that name.
 func (i *Issuer) ForwardClaims(ctx context.Context, request *apiv1.ForwardClaimsRequest) (*apiv1.ForwardClaimsResponse, error) {
-	if caller, err := transport.GetCallerKey(ctx); err != nil || caller != i.config.ServiceKey.Public() {
-		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("the client certificate is not the sponsor's service key"))
+	if err := i.authenticatePeer(ctx); err != nil {
+		return nil, err
 	}
 	if err := i.receipts.addClaims(protocol.Epoch(request.GetEpoch()), request.GetBatchId(), request.GetClaims()); errors.Is(err, errLoading) {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -249,7 +249,7 @@ func (i *Issuer) logLostClaims(epoch protocol.Epoch, err error) {
 func (i *Issuer) forwardClaims(ctx context.Context, routes *routeTable, issuerIndex int, epoch protocol.Epoch, claims []*apiv1.AccountClaim) error {
 	ctx, cancel := context.WithTimeout(ctx, i.getReceiptDelay())
 	defer cancel()
-	peer := issuerclient.Issuer{Address: routes.getIssuerAddresses()[issuerIndex], Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
+	peer := i.getPeer(routes.getIssuerAddresses()[issuerIndex])
 	batchID := i.getFirstBatchID()
 	for batch := range slices.Chunk(claims, maxForwardedClaims) {
 		request := &apiv1.ForwardClaimsRequest{Epoch: uint64(epoch), Claims: batch, BatchId: batchID}

@@ -48,6 +48,9 @@ const (
 	// IssuerServiceForwardClaimsProcedure is the fully-qualified name of the IssuerService's
 	// ForwardClaims RPC.
 	IssuerServiceForwardClaimsProcedure = "/streamjury.v1.IssuerService/ForwardClaims"
+	// IssuerServiceReleaseReplacedTicketsProcedure is the fully-qualified name of the IssuerService's
+	// ReleaseReplacedTickets RPC.
+	IssuerServiceReleaseReplacedTicketsProcedure = "/streamjury.v1.IssuerService/ReleaseReplacedTickets"
 	// IssuerServiceRestorePayloadSecretProcedure is the fully-qualified name of the IssuerService's
 	// RestorePayloadSecret RPC.
 	IssuerServiceRestorePayloadSecretProcedure = "/streamjury.v1.IssuerService/RestorePayloadSecret"
@@ -71,6 +74,9 @@ type IssuerServiceClient interface {
 	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
 	// sponsor's service key.
 	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
+	// ReleaseReplacedTickets stops counting the subscribers that have renewed at the calling issuer. The client certificate
+	// must be the sponsor's service key.
+	ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
 	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
@@ -120,6 +126,12 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
 			connect.WithClientOptions(opts...),
 		),
+		releaseReplacedTickets: connect.NewClient[v1.ReleaseReplacedTicketsRequest, v1.ReleaseReplacedTicketsResponse](
+			httpClient,
+			baseURL+IssuerServiceReleaseReplacedTicketsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("ReleaseReplacedTickets")),
+			connect.WithClientOptions(opts...),
+		),
 		restorePayloadSecret: connect.NewClient[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse](
 			httpClient,
 			baseURL+IssuerServiceRestorePayloadSecretProcedure,
@@ -137,13 +149,14 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // issuerServiceClient implements IssuerServiceClient.
 type issuerServiceClient struct {
-	issueTicket          *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
-	releaseTicket        *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
-	submitReceipt        *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
-	issueAuditTickets    *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
-	forwardClaims        *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
-	restorePayloadSecret *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
-	getPayloadSecrets    *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
+	issueTicket            *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
+	releaseTicket          *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
+	submitReceipt          *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
+	issueAuditTickets      *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
+	forwardClaims          *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
+	releaseReplacedTickets *connect.Client[v1.ReleaseReplacedTicketsRequest, v1.ReleaseReplacedTicketsResponse]
+	restorePayloadSecret   *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
+	getPayloadSecrets      *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
 }
 
 // IssueTicket calls streamjury.v1.IssuerService.IssueTicket.
@@ -191,6 +204,15 @@ func (c *issuerServiceClient) ForwardClaims(ctx context.Context, req *v1.Forward
 	return nil, err
 }
 
+// ReleaseReplacedTickets calls streamjury.v1.IssuerService.ReleaseReplacedTickets.
+func (c *issuerServiceClient) ReleaseReplacedTickets(ctx context.Context, req *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error) {
+	response, err := c.releaseReplacedTickets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RestorePayloadSecret calls streamjury.v1.IssuerService.RestorePayloadSecret.
 func (c *issuerServiceClient) RestorePayloadSecret(ctx context.Context, req *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
 	response, err := c.restorePayloadSecret.CallUnary(ctx, connect.NewRequest(req))
@@ -224,6 +246,9 @@ type IssuerServiceHandler interface {
 	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
 	// sponsor's service key.
 	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
+	// ReleaseReplacedTickets stops counting the subscribers that have renewed at the calling issuer. The client certificate
+	// must be the sponsor's service key.
+	ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
 	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
@@ -269,6 +294,12 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
 		connect.WithHandlerOptions(opts...),
 	)
+	issuerServiceReleaseReplacedTicketsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceReleaseReplacedTicketsProcedure,
+		svc.ReleaseReplacedTickets,
+		connect.WithSchema(issuerServiceMethods.ByName("ReleaseReplacedTickets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	issuerServiceRestorePayloadSecretHandler := connect.NewUnaryHandlerSimple(
 		IssuerServiceRestorePayloadSecretProcedure,
 		svc.RestorePayloadSecret,
@@ -293,6 +324,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceIssueAuditTicketsHandler.ServeHTTP(w, r)
 		case IssuerServiceForwardClaimsProcedure:
 			issuerServiceForwardClaimsHandler.ServeHTTP(w, r)
+		case IssuerServiceReleaseReplacedTicketsProcedure:
+			issuerServiceReleaseReplacedTicketsHandler.ServeHTTP(w, r)
 		case IssuerServiceRestorePayloadSecretProcedure:
 			issuerServiceRestorePayloadSecretHandler.ServeHTTP(w, r)
 		case IssuerServiceGetPayloadSecretsProcedure:
@@ -324,6 +357,10 @@ func (UnimplementedIssuerServiceHandler) IssueAuditTickets(context.Context, *v1.
 
 func (UnimplementedIssuerServiceHandler) ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ForwardClaims is not implemented"))
+}
+
+func (UnimplementedIssuerServiceHandler) ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ReleaseReplacedTickets is not implemented"))
 }
 
 func (UnimplementedIssuerServiceHandler) RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
