@@ -127,7 +127,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [Other subscribers' live backups leave no room for a failover](bugs/live-backups-block-failover.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [Subscribers that move between running issuers count twice, so a dropper keeps more pay](bugs/moved-subscribers-dilute-receipts.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
@@ -327,6 +326,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A move during a burst reports a gap although every relay is healthy](bugs/move-during-burst-gives-gap.md)
 - [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
 - [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
+- [Subscribers that move between running issuers count twice, so a dropper keeps more pay](bugs/moved-subscribers-dilute-receipts.md)
 - [`stream import` reports an outage when the ledger is of the second release](bugs/new-call-reports-outage.md)
 - [A replaced token with another `sub` stalls the subscription](bugs/new-subject-stalls.md)
 - [A new subscriber gets messages from before its start as if they were new](bugs/new-subscriber-replays-old-messages.md)
