@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/weighting"
 	"github.com/streamjury/streamjury/internal/withholding"
 )
@@ -112,12 +113,20 @@ func (l *lease) listAssignedPeriods(relay protocol.RelayID, now protocol.Timesta
 
 func (l *lease) isBilled() bool { return l.withholdingLimit > 0 }
 
-// hasTransport is false for a WebSocket subscriber when the relay at position has no WebSocket URL, and another has one.
-// Auditors sample such a relay over TLS only, so it must owe nothing to a browser.
-func (l *lease) hasTransport(route *apiv1.StreamRoute, position int) bool {
+// findPrimary returns the primary relay of slot, or 0 if the holder uses WebSocket and that relay has no URL. Auditors
+// sample such a relay over TLS only, so it must owe nothing to a browser.
+func (l *lease) findPrimary(route *apiv1.StreamRoute, slot protocol.Slot) protocol.RelayID {
+	relay := ticket.GetPrimaryRelay(route, slot)
+	if l.usesWebSocket && relay.GetWebsocketUrl() == "" {
+		return 0
+	}
+	return protocol.RelayID(relay.GetRelayId())
+}
+
+// hasTransport is false for a WebSocket subscriber when the primary of slot has no WebSocket URL, and another relay has one.
+func (l *lease) hasTransport(route *apiv1.StreamRoute, slot protocol.Slot) bool {
 	hasURL := func(relay *apiv1.RelayEndpoint) bool { return relay.GetWebsocketUrl() != "" }
-	relay := route.GetRelays()[position]
-	return !l.usesWebSocket || hasURL(relay) || relay.GetRelayId() == 0 || !slices.ContainsFunc(route.GetRelays(), hasURL)
+	return !l.usesWebSocket || l.findPrimary(route, slot) != 0 || !slices.ContainsFunc(route.GetRelays(), hasURL)
 }
 
 type account struct {
@@ -180,7 +189,14 @@ func (a *audience) setPositionCount(positionCount int) {
 	if len(a.Positions) == positionCount {
 		return
 	}
+	var inheritedCounts []uint32
+	for _, position := range a.Positions {
+		inheritedCounts = append(inheritedCounts, uint32(position.InheritedCount))
+	}
 	a.Stream = weighting.NewStream(positionCount)
+	for index, count := range protocol.SpreadCounts(inheritedCounts, uint32(positionCount)) {
+		a.Positions[index].InheritedCount = int(count)
+	}
 	for _, held := range a.leases {
 		a.countLease(held, 1)
 	}

@@ -152,6 +152,9 @@ func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraff
 	t.reported = reported
 	for _, stream := range inherited {
 		a := t.openAudienceLocked(stream.route)
+		if len(stream.subscriberCounts) != len(a.Positions) { // The route and the counts are read separately.
+			stream.subscriberCounts = protocol.SpreadCounts(stream.subscriberCounts, uint32(len(a.Positions)))
+		}
 		for index := range a.Positions {
 			position, count := &a.Positions[index], int(getCount(stream.subscriberCounts, index))
 			position.InheritedCount = count - min(count, position.BilledCount+position.FreeCount)

@@ -132,13 +132,13 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed.isResumed = held != nil && held.isResumed || held == nil && request.previous != nil && renewed.movedAt == 0
 	t.isBilling = t.isBilling || renewed.isBilled()
-	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.Positions))) {
+	if held != nil && renewed.hasTransport(request.route, held.slot) {
 		// The earlier ticket stays valid when a shorter token renews it.
 		renewed.slot, renewed.drawnSlot, renewed.expiresAt = held.slot, held.drawnSlot, max(held.expiresAt, renewed.expiresAt)
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
 	}
-	renewed.primary, renewed.primarySince = protocol.RelayID(ticket.GetPrimaryRelay(request.route, renewed.slot).GetRelayId()), request.now
+	renewed.primary, renewed.primarySince = renewed.findPrimary(request.route, renewed.slot), request.now
 	if int64(request.expiresAt) != request.previous.GetExpiresAtMs() {
 		renewed.ticketExpiresAt = request.expiresAt
 	}
@@ -185,7 +185,7 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 	// Earlier tickets can be collected without limit, so they keep their slot only within the relay's capacity.
 	previousSlot := protocol.Slot(request.previous.GetSlot())
 	previousPosition := protocol.GetPrimaryPosition(previousSlot, len(a.Positions))
-	if request.previous != nil && assigned.hasTransport(request.route, previousPosition) &&
+	if request.previous != nil && assigned.hasTransport(request.route, previousSlot) &&
 		(a.Positions[previousPosition].InheritedCount > 0 || t.hasCapacityLocked(request.route, previousPosition, assigned)) {
 		if assigned.slot = previousSlot; a.Positions[previousPosition].InheritedCount == 0 {
 			assigned.drawnSlot = previousSlot // The holder chose which ticket to show.
@@ -217,7 +217,7 @@ func (t *audienceTable) hasCapacityLocked(route *apiv1.StreamRoute, position int
 // choosePositionLocked returns the first position in the order of keyedSlot that has capacity and the transport of added.
 func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot protocol.Slot, added *lease) (int, error) {
 	for _, position := range protocol.GetPositionOrder(keyedSlot, len(route.GetRelays())) {
-		if added.hasTransport(route, position) && t.hasCapacityLocked(route, position, added) {
+		if added.hasTransport(route, protocol.Slot(position)) && t.hasCapacityLocked(route, position, added) {
 			return position, nil
 		}
 	}

@@ -174,7 +174,7 @@ func TestFreeAccountsDoNotSetWeightsWhereTheSponsorBills(t *testing.T) {
 func TestRestartDoesNotInflateAnAudience(t *testing.T) {
 	table := newTestAudiences(t, 1, 0)
 	table.setReported(map[protocol.StreamID]reportedTraffic{1: {subscriberCounts: []uint32{3, 0, 0, 0, 0}}},
-		[]inheritedAudience{{table.routes[1], []uint32{3}}})
+		[]inheritedAudience{{table.routes[1], []uint32{3, 0, 0, 0, 0}}})
 	renewal, heldTicket := table.newRequest(1, 0), &apiv1.Ticket{Slot: 10, ExpiresAtMs: 1000}
 	renewal.previous = heldTicket
 	require.EqualValues(t, 10, table.requireLease(renewal).slot)

@@ -137,7 +137,7 @@ func TestRestartKeepsTheBilledCountOfInheritedSubscribers(t *testing.T) {
 	f.runTicks(2)
 	f.crashIssuer()
 	restarted := newTestAudiences(t, 1, 0)
-	restarted.setReported(reported, []inheritedAudience{{restarted.routes[1], []uint32{8}}})
+	restarted.setReported(reported, []inheritedAudience{{restarted.routes[1], []uint32{8, 0, 0, 0, 0}}})
 	countBilled := func() float64 {
 		restarted.countSubscribers(1, f.now)
 		load, _ := restarted.measureStreamLoad(restarted.routes[1], true)

@@ -12,7 +12,6 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
-	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/withholding"
 )
@@ -154,7 +153,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 		AssignedPeriods: holder.listAssignedPeriods(id.relay, now), MovedAt: holder.movedAt, ReceiptHash: hashReceipt(receipt),
 	}
 	t.mutex.Lock()
-	err := t.checkReceiptLocked(id, holder.slot, current, granted)
+	err := t.checkReceiptLocked(id, &holder, current, granted)
 	if err == nil {
 		t.receipts.AddReceipt(sender, receipt)
 	}
@@ -165,14 +164,14 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	return err
 }
 
-func (t *receiptTable) checkReceiptLocked(id receiptID, slot protocol.Slot, current *apiv1.StreamRoute, granted []primaryPeriod) error {
+func (t *receiptTable) checkReceiptLocked(id receiptID, holder *lease, current *apiv1.StreamRoute, granted []primaryPeriod) error {
 	// A new route can give slot another primary, of which the subscriber learns only at its renewal.
 	epochStart := protocol.EpochSchedule{LaunchTime: t.launchTime, Length: protocol.GetEpochLength(t.parameters)}.GetEnd(id.epoch - 1)
 	isGranted := slices.ContainsFunc(granted, func(primary primaryPeriod) bool {
 		return id.relay != 0 && primary.relay == id.relay && primary.End > epochStart
 	})
 	namesPrimary := func(route *apiv1.StreamRoute) bool {
-		return id.relay != 0 && protocol.RelayID(ticket.GetPrimaryRelay(route, slot).GetRelayId()) == id.relay
+		return id.relay != 0 && holder.findPrimary(route, holder.slot) == id.relay
 	}
 	switch {
 	case id.epoch <= t.sealedEpoch:

@@ -3,12 +3,15 @@ package issuer
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/traffic"
 )
 
 func TestStreamWithoutAReportedRateHasReportersOnABusyRelay(t *testing.T) {
@@ -62,4 +65,34 @@ func TestBrowserLeavesAPrimaryThatWithdrawsItsWebSocketURL(t *testing.T) {
 	relays[1].WebsocketUrl = ""
 	require.Equal(t, 3, protocol.GetPrimaryPosition(table.requireLease(request).slot, 5))
 	require.EqualValues(t, 1, table.countSubscribers(1, 0))
+}
+
+func TestBrowserOfAVacantPositionGetsAPrimaryWithAWebSocketURL(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	request, relays := table.newRequest(1, 0), table.routes[1].Relays
+	request.usesWebSocket, request.previous, relays[1].WebsocketUrl = true, &apiv1.Ticket{Slot: 1}, "wss://one"
+	last := relays[protocol.GetPositionOrder(table.requireLease(request).slot, 5)[4]]
+	relays[1], last.WebsocketUrl = new(apiv1.RelayEndpoint), "wss://last"
+	require.Equal(t, last.RelayId, ticket.GetPrimaryRelay(table.routes[1], table.requireLease(request).slot).RelayId)
+}
+
+func TestBrowsersReceiptNeedsARelayThatHadAWebSocketURL(t *testing.T) {
+	for _, url := range []string{"", "wss://withdrawn"} {
+		f := newClaimFixture(t)
+		f.request.usesWebSocket, f.audiences.routes[1].Relays[0].WebsocketUrl = true, url
+		f.renewLease()
+		f.runTicks(traffic.TicksPerEpoch + 10)
+		f.audiences.routes[1] = f.audiences.routes[1].CloneVT()
+		f.audiences.routes[1].Relays[0].WebsocketUrl = ""
+		require.Equal(t, url != "", f.submitOutage(time.Minute, time.Minute) == nil, "URL %q", url)
+	}
+}
+
+func TestNewRelayCountKeepsTheInheritedAudience(t *testing.T) {
+	for _, reportedCounts := range [][]uint32{{20, 20, 20, 20, 20}, {16, 16, 17, 17, 17, 17}} {
+		table := newTestAudiences(t, 1, 0)
+		table.setReported(map[protocol.StreamID]reportedTraffic{}, []inheritedAudience{{table.routes[1], reportedCounts}})
+		table.routes[1].Relays = append(table.routes[1].Relays, &apiv1.RelayEndpoint{RelayId: 6})
+		require.EqualValues(t, 100, table.countSubscribers(1, 0))
+	}
 }

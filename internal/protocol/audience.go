@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -21,4 +22,19 @@ func SplitAudience(stream *apiv1.Stream, homeIndex uint32) (home *apiv1.IssuerAu
 		return &apiv1.IssuerAudience{IssuerIndex: homeIndex}, slices.Clone(reports)
 	}
 	return reports[index], slices.Concat(reports[:index], reports[index+1:])
+}
+
+// SpreadCounts divides the sum of counts equally among positionCount positions. It returns nil for no counts.
+func SpreadCounts(counts []uint32, positionCount uint32) []uint32 {
+	if len(counts) == 0 {
+		return nil
+	}
+	spread, totalCount := make([]uint32, positionCount), uint64(0)
+	for _, count := range counts {
+		totalCount += uint64(count)
+	}
+	for position := range spread {
+		spread[position] = uint32(min((totalCount+uint64(position))/uint64(positionCount), math.MaxUint32))
+	}
+	return spread
 }

@@ -1,6 +1,6 @@
 # A new relay count after an issuer's restart erases the audience, so a dropper goes unaudited
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and issuers.
 
@@ -13,4 +13,9 @@ that relay is ejected within 0.8 epochs. The second release erases the count too
 **Cause** (read). `audience.setPositionCount` (internal/issuer/audience.go) recounts only the leases, and drops every `InheritedCount`. The issuer reports the result, and auditors
 sample no position without a subscriber.
 
-**Test.** test/reproductions/core/relay-count-erases-inherited-audience.sh, which checks the count.
+**Fix.** The issuer spreads the inherited subscribers over the new positions, as the ledger does with its report. It does the same when its first read of the counts and its route
+differ in length, which dropped one position's subscribers.
+
+**Cost.** Until the inherited subscribers have renewed, their division among the positions is an estimate.
+
+**Test.** `TestNewRelayCountKeepsTheInheritedAudience` in internal/issuer.

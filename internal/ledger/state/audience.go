@@ -131,15 +131,3 @@ func sumCounts(counts []uint32) (totalCount uint64) {
 	}
 	return totalCount
 }
-
-// spreadCounts divides the sum of counts equally among positionCount positions. It returns nil for no counts.
-func spreadCounts(counts []uint32, positionCount uint32) []uint32 {
-	if len(counts) == 0 {
-		return nil
-	}
-	spread, totalCount := make([]uint32, positionCount), sumCounts(counts)
-	for position := range spread {
-		spread[position] = uint32(min((totalCount+uint64(position))/uint64(positionCount), math.MaxUint32))
-	}
-	return spread
-}

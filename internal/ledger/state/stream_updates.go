@@ -116,10 +116,10 @@ func (s *State) applyDeferredSettings(changed *stream) {
 func (s *State) resizeStream(resized *stream, relayCount uint32) {
 	record := resized.Record
 	if len(record.SubscriberCounts) > 0 {
-		s.setTraffic(resized, record.MessagesPerEpoch, spreadCounts(record.SubscriberCounts, relayCount))
+		s.setTraffic(resized, record.MessagesPerEpoch, protocol.SpreadCounts(record.SubscriberCounts, relayCount))
 	}
 	for _, report := range record.IssuerAudiences {
-		report.SubscriberCounts = spreadCounts(report.SubscriberCounts, relayCount)
+		report.SubscriberCounts = protocol.SpreadCounts(report.SubscriberCounts, relayCount)
 	}
 	record.Settings.RelayCount = relayCount
 	s.setPositionCount(resized, int(relayCount))
