@@ -130,7 +130,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
-- [A new relay count after an issuer's restart erases the audience, so a dropper goes unaudited](bugs/relay-count-erases-inherited-audience.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
@@ -142,7 +141,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [One unreadable block in `archive/` keeps a ledger node from ever starting](bugs/unreadable-archive-stops-node.md)
-- [Another relay's maintenance burns all pay of a relay that has no WebSocket URL](bugs/vacancy-burns-relay-without-websocket.md)
 
 ### Not reproduced
 
@@ -384,6 +382,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
 - [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
 - [A new relay count voids most receipts until the subscribers renew, so a dropper keeps its pay](bugs/relay-count-change-voids-receipts.md)
+- [A new relay count after an issuer's restart erases the audience, so a dropper goes unaudited](bugs/relay-count-erases-inherited-audience.md)
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
 - [Three tests of the relay time out on a machine that is short of CPU](bugs/relay-tests-require-throughput.md)
 - [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
@@ -530,6 +529,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A node that cannot write its membership file stays ready, so founders on old directories still fork](bugs/unwritable-membership-file-permits-fork.md)
 - [A transaction at the end of a ledger outage takes effect from its start](bugs/update-after-outage-is-backdated.md)
 - [`stream update` skips a named stream that is closed, and exits with 0](bugs/update-skips-closed-stream.md)
+- [Another relay's maintenance burns all pay of a relay that has no WebSocket URL](bugs/vacancy-burns-relay-without-websocket.md)
 - [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
 - [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
 - [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
