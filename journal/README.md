@@ -133,10 +133,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A second restart during a ledger outage gets a relay paid for its downtime before the outage](bugs/second-restart-hides-first-stop.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
-- [A relay that serves in a late round and then stops again is unpaid for longer than it was down](bugs/slow-second-restart-loses-uptime.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
@@ -441,6 +439,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A second issuer halves the audience that a stream admits](bugs/second-issuer-halves-audience.md)
 - [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)
 - [A relay that restarts twice around a late round is unpaid for the time between](bugs/second-restart-forgets-return.md)
+- [A second restart during a ledger outage gets a relay paid for its downtime before the outage](bugs/second-restart-hides-first-stop.md)
 - [A relay that restarts twice in a late round is unpaid for longer than it was down](bugs/second-restart-postpones-return.md)
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
 - [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
@@ -473,6 +472,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A slow reader discards its own backlog when its stream moves](bugs/slow-reader-loses-backlog.md)
 - [A clean publisher restart reports a gap when one relay answers after a second](bugs/slow-relay-gives-clean-restart-gap.md)
 - [One relay with a slow downlink slows the publisher through a peer](bugs/slow-relay-throttles-publisher.md)
+- [A relay that serves in a late round and then stops again is unpaid for longer than it was down](bugs/slow-second-restart-loses-uptime.md)
 - [After a ledger outage, silent minority nodes cost running relays their pay](bugs/slow-watch-costs-pay-after-outage.md)
 - [One damaged survivor silently restarts the ledger from the genesis](bugs/sole-survivor-restarts-history.md)
 - [A sorted list omits an unchanged stream between pages](bugs/sorted-pages-skip-stream.md)

@@ -494,12 +494,13 @@ func (x *Presence) GetDowntimes() []*ReportedDowntime {
 
 // ReportedDowntime is a RelayUptime in the ledger's time. The relay has run since the end of period, which may be empty.
 type ReportedDowntime struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RelayId        uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	Period         *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
-	EarlierUptimes []*Period              `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RelayId         uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Period          *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	EarlierUptimes  []*Period              `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
+	FirstDowntimeMs int64                  `protobuf:"varint,4,opt,name=first_downtime_ms,json=firstDowntimeMs,proto3" json:"first_downtime_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportedDowntime) Reset() {
@@ -551,6 +552,13 @@ func (x *ReportedDowntime) GetEarlierUptimes() []*Period {
 		return x.EarlierUptimes
 	}
 	return nil
+}
+
+func (x *ReportedDowntime) GetFirstDowntimeMs() int64 {
+	if x != nil {
+		return x.FirstDowntimeMs
+	}
+	return 0
 }
 
 // ReportDate says when a ledger node made a report.
@@ -1316,11 +1324,12 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\x12-\n" +
 	"\x04date\x18\x03 \x01(\v2\x19.streamjury.v1.ReportDateR\x04date\x12=\n" +
-	"\tdowntimes\x18\x04 \x03(\v2\x1f.streamjury.v1.ReportedDowntimeR\tdowntimes\"\x9c\x01\n" +
+	"\tdowntimes\x18\x04 \x03(\v2\x1f.streamjury.v1.ReportedDowntimeR\tdowntimes\"\xc8\x01\n" +
 	"\x10ReportedDowntime\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12-\n" +
 	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12>\n" +
-	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\"o\n" +
+	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\x12*\n" +
+	"\x11first_downtime_ms\x18\x04 \x01(\x03R\x0ffirstDowntimeMs\"o\n" +
 	"\n" +
 	"ReportDate\x12\x1e\n" +
 	"\vmin_time_ms\x18\x01 \x01(\x03R\tminTimeMs\x12\x1e\n" +

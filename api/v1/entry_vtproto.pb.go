@@ -218,6 +218,7 @@ func (m *ReportedDowntime) CloneVT() *ReportedDowntime {
 	r := new(ReportedDowntime)
 	r.RelayId = m.RelayId
 	r.Period = m.Period.CloneVT()
+	r.FirstDowntimeMs = m.FirstDowntimeMs
 	if rhs := m.EarlierUptimes; rhs != nil {
 		tmpContainer := make([]*Period, len(rhs))
 		for k, v := range rhs {
@@ -866,6 +867,9 @@ func (this *ReportedDowntime) EqualVT(that *ReportedDowntime) bool {
 				return false
 			}
 		}
+	}
+	if this.FirstDowntimeMs != that.FirstDowntimeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1702,6 +1706,11 @@ func (m *ReportedDowntime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstDowntimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDowntimeMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.EarlierUptimes) > 0 {
 		for iNdEx := len(m.EarlierUptimes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2590,6 +2599,9 @@ func (m *ReportedDowntime) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstDowntimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstDowntimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3969,6 +3981,25 @@ func (m *ReportedDowntime) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstDowntimeMs", wireType)
+			}
+			m.FirstDowntimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstDowntimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4051,8 +4051,10 @@ type RelayUptime struct {
 	// The times before that stop in which the process ran without an acknowledged keepalive, oldest first. They are
 	// relative to the request, and so negative. A node reads the last 16.
 	EarlierUptimes []*Period `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The length of the stop that precedes earlier_uptimes; 0 if that is unknown.
+	FirstDowntimeMs int64 `protobuf:"varint,4,opt,name=first_downtime_ms,json=firstDowntimeMs,proto3" json:"first_downtime_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RelayUptime) Reset() {
@@ -4104,6 +4106,13 @@ func (x *RelayUptime) GetEarlierUptimes() []*Period {
 		return x.EarlierUptimes
 	}
 	return nil
+}
+
+func (x *RelayUptime) GetFirstDowntimeMs() int64 {
+	if x != nil {
+		return x.FirstDowntimeMs
+	}
+	return 0
 }
 
 type KeepAliveResponse struct {
@@ -4465,12 +4474,13 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"|\n" +
 	"\x10KeepAliveRequest\x12)\n" +
 	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\x12=\n" +
-	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"\x8b\x01\n" +
+	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"\xb7\x01\n" +
 	"\vRelayUptime\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\x02 \x01(\x03R\n" +
 	"downtimeMs\x12>\n" +
-	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\"K\n" +
+	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\x12*\n" +
+	"\x11first_downtime_ms\x18\x04 \x01(\x03R\x0ffirstDowntimeMs\"K\n" +
 	"\x11KeepAliveResponse\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale*\xbd\x01\n" +

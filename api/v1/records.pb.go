@@ -89,7 +89,8 @@ type StreamStatus int32
 const (
 	StreamStatus_STREAM_STATUS_UNSPECIFIED StreamStatus = 0
 	StreamStatus_STREAM_STATUS_OPEN        StreamStatus = 1
-	// Closed by the sponsor; the remainder is refunded at the next settlement.
+	// Closed by the sponsor. Each settlement refunds the part of the deposit that no later one can charge, which is all of it
+	// before rules 3. The last part makes the stream CLOSED.
 	StreamStatus_STREAM_STATUS_CLOSING StreamStatus = 2
 	StreamStatus_STREAM_STATUS_CLOSED  StreamStatus = 3
 )
@@ -2252,7 +2253,8 @@ type Payment struct {
 	// Observed time in the epoch that earned no pay: the relay was absent, suspended or in maintenance, or had sent no
 	// keepalive since an interruption of the ledger.
 	UnpaidMs int64 `protobuf:"varint,4,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
-	// Rules 3. Unpaid time of earlier epochs, whose settlements left it undecided. No unpaid_ms includes it.
+	// Rules 3. Unpaid time of earlier epochs, whose settlements left it undecided. No unpaid_ms includes it. Time that an
+	// earlier payment listed as unpaid, and that this one pays, is subtracted, so the value can be negative.
 	CarriedUnpaidMs int64 `protobuf:"varint,20,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
 	// Rules 3. Time in the epoch that neither amount nor unpaid_ms includes, because a keepalive can still decide it.
 	UndecidedMs   int64 `protobuf:"varint,21,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`

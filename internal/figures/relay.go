@@ -67,6 +67,7 @@ func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 	addReason(unpaidMs > 0, "without keepalives, suspended or in maintenance for %v", convertMs(unpaidMs))
 	carriedMs := earning.Payment.GetCarriedUnpaidMs()
 	addReason(carriedMs > 0, "without keepalives for %v before this epoch, which no earlier unpaid time includes", convertMs(carriedMs))
+	addReason(carriedMs < 0, "includes the pay for %v that an earlier epoch listed as unpaid", convertMs(-carriedMs))
 	undecidedMs := earning.Payment.GetUndecidedMs()
 	addReason(undecidedMs > 0, "keepalive overdue for %v, which a later epoch pays or leaves unpaid", convertMs(undecidedMs))
 	addReason(earning.UnobservedMs > 0, "ledger down for %v", convertMs(earning.UnobservedMs))

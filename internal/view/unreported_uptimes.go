@@ -15,11 +15,14 @@ type unreportedUptimes struct {
 	Earlier []uptimePeriod `json:"earlier,omitempty"`
 	// StartedAt is the end of the last stop, or zero once a node has acknowledged that.
 	StartedAt time.Time `json:"started_at,omitzero"`
+	// PrecedingStop is the length of the stop that ended at StartedAt.
+	PrecedingStop time.Duration `json:"preceding_stop_ns,omitzero"`
 }
 
 type uptimePeriod struct {
-	StartedAt time.Time `json:"started_at"`
-	EndedAt   time.Time `json:"ended_at"`
+	StartedAt     time.Time     `json:"started_at"`
+	EndedAt       time.Time     `json:"ended_at"`
+	PrecedingStop time.Duration `json:"preceding_stop_ns"`
 }
 
 // readUnreportedUptimes returns an empty value for a missing or damaged file.
@@ -47,7 +50,7 @@ func (u *unreportedUptimes) writeFile(path string) error {
 func (u *unreportedUptimes) addStop(stop processStop) *unreportedUptimes {
 	earlier := slices.Clone(u.Earlier)
 	if !u.StartedAt.IsZero() {
-		earlier = append(earlier, uptimePeriod{StartedAt: u.StartedAt, EndedAt: stop.endedAt.Add(-stop.duration)})
+		earlier = append(earlier, uptimePeriod{StartedAt: u.StartedAt, EndedAt: stop.endedAt.Add(-stop.duration), PrecedingStop: u.PrecedingStop})
 	}
-	return &unreportedUptimes{Earlier: earlier[max(0, len(earlier)-rules.MaxEarlierUptimes):], StartedAt: stop.endedAt}
+	return &unreportedUptimes{Earlier: earlier[max(0, len(earlier)-rules.MaxEarlierUptimes):], StartedAt: stop.endedAt, PrecedingStop: stop.duration}
 }

@@ -27,7 +27,7 @@ type uptimeTracker struct {
 
 	mutex           sync.Mutex
 	lastHeartbeatAt time.Time
-	// stop is the longest one that no ledger node has acknowledged, or else the last one.
+	// stop is the last one.
 	stop processStop
 	// unreported is replaced at each change, and never modified.
 	unreported *unreportedUptimes
@@ -85,7 +85,7 @@ func (t *uptimeTracker) getUnreportedUptimes() *unreportedUptimes {
 func (t *uptimeTracker) recordHeartbeatLocked() {
 	now := time.Now()
 	// The ledger pays the last presenceInterval of any stop.
-	if gap := now.Sub(t.lastHeartbeatAt) - t.getHeartbeatInterval(); gap > max(t.presenceInterval, t.stop.duration) {
+	if gap := now.Sub(t.lastHeartbeatAt) - t.getHeartbeatInterval(); gap > t.presenceInterval {
 		t.stop = processStop{endedAt: now, duration: gap}
 		t.unreported = t.unreported.addStop(t.stop)
 	}
@@ -97,6 +97,9 @@ func (t *uptimeTracker) getUptime() *apiv1.RelayUptime {
 	defer t.mutex.Unlock()
 	t.recordHeartbeatLocked()
 	uptime := &apiv1.RelayUptime{UptimeMs: time.Since(t.stop.endedAt).Milliseconds(), DowntimeMs: t.stop.duration.Milliseconds()}
+	if len(t.unreported.Earlier) > 0 {
+		uptime.FirstDowntimeMs = t.unreported.Earlier[0].PrecedingStop.Milliseconds()
+	}
 	for _, earlier := range t.unreported.Earlier {
 		uptime.EarlierUptimes = append(uptime.EarlierUptimes,
 			&apiv1.Period{StartMs: time.Until(earlier.StartedAt).Milliseconds(), EndMs: time.Until(earlier.EndedAt).Milliseconds()})

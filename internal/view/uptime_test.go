@@ -31,10 +31,12 @@ func TestUptimeTrackerDatesPausesAndRestarts(t *testing.T) {
 		time.Sleep(31 * time.Second)
 		requireUptime(0, 30_000)
 		tracker.acknowledgeStop(beforePause)
-		time.Sleep(9 * time.Second) // A shorter pause does not replace an unacknowledged one.
-		requireUptime(9000, 30_000)
+		time.Sleep(9 * time.Second) // A shorter pause does not hide an unacknowledged one.
+		requireUptime(0, 8000)
+		earlier := tracker.getUptime().EarlierUptimes
+		require.Equal(t, []int64{-39_000, -9000}, []int64{earlier[0].EndMs, earlier[1].StartMs})
 		tracker.acknowledgeStop(tracker.getLastStop())
-		requireUptime(9000, 0)
+		requireUptime(0, 0)
 
 		runTracker(2500 * time.Millisecond)
 		time.Sleep(time.Minute)
@@ -62,5 +64,7 @@ func TestUptimeTrackerKeepsUnacknowledgedUptimesAcrossRestarts(t *testing.T) {
 		require.Equal(t, []int64{-20_000, -17_000, -10_000, -7000}, restartTracker())
 		tracker.acknowledgeStop(tracker.getLastStop())
 		require.Empty(t, restartTracker())
+		restartTracker()
+		require.EqualValues(t, 7000, tracker.getUptime().FirstDowntimeMs)
 	})
 }

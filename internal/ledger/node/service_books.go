@@ -153,7 +153,7 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 	})
 	if !request.IncludeUnpaid {
 		earnings = slices.DeleteFunc(earnings, func(earning *apiv1.Earning) bool {
-			return earning.Payment.Amount+earning.SeatFees+earning.FlagRewards == 0 && earning.Payment.UnpaidMs+earning.Payment.CarriedUnpaidMs+earning.Payment.UndecidedMs == 0
+			return earning.Payment.Amount+earning.SeatFees+earning.FlagRewards == 0 && earning.Payment.UnpaidMs+earning.Payment.UndecidedMs == 0 && earning.Payment.CarriedUnpaidMs == 0
 		})
 	}
 	if !request.IncludeStreams {

@@ -60,7 +60,7 @@ func (s *service) submitPresence(relayIDs []protocol.RelayID, downtimes []*apiv1
 // convertRelayUptime returns the relay's last stop in the ledger's time, or nil if that cannot affect its pay. While a seal
 // is late, isOverdue can be false after a stop of any length.
 func (s *service) convertRelayUptime(relayID uint32, uptime *apiv1.RelayUptime, isOverdue bool) *apiv1.ReportedDowntime {
-	if uptime == nil || !isOverdue && uptime.DowntimeMs <= 0 {
+	if uptime == nil || !isOverdue && uptime.DowntimeMs <= 0 && len(uptime.EarlierUptimes) == 0 {
 		return nil
 	}
 	sealTimeMs, date := int64(s.ledger.summary.Load().view.Time), s.getReportDate()
@@ -73,6 +73,7 @@ func (s *service) convertRelayUptime(relayID uint32, uptime *apiv1.RelayUptime, 
 	}
 	endMs := max(0, nowMs-max(0, uptime.UptimeMs))
 	downtime := &apiv1.ReportedDowntime{RelayId: relayID, Period: &apiv1.Period{StartMs: max(0, endMs-max(0, uptime.DowntimeMs)), EndMs: endMs}}
+	downtime.FirstDowntimeMs = uptime.FirstDowntimeMs
 	for _, earlier := range uptime.EarlierUptimes[max(0, len(uptime.EarlierUptimes)-rules.MaxEarlierUptimes):] {
 		downtime.EarlierUptimes = append(downtime.EarlierUptimes,
 			&apiv1.Period{StartMs: max(0, nowMs+min(0, earlier.GetStartMs())), EndMs: max(0, nowMs+min(0, earlier.GetEndMs()))})

@@ -137,7 +137,7 @@ func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 	if record.OpenCaseId != 0 && s.court.GetCase(protocol.CaseID(record.OpenCaseId)) == nil {
 		return fmt.Errorf("open_case_id %d is not an open case", record.OpenCaseId)
 	}
-	for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
+	for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided, r.ReclaimableTime) {
 		if undecided.Period == nil || slices.ContainsFunc(undecided.Streams, func(held *statepb.StreamPrice) bool {
 			return lookUp(s.streams, held.StreamId) == nil || held.Price.GetRelayCount() == 0
 		}) {

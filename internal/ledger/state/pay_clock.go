@@ -83,14 +83,14 @@ func (s *State) hasGracePassed(heardAtMs int64, contactRound uint64) bool {
 
 // decideSilence runs at the keepalive of a present relay. A silence beyond the grace costs what an absence would.
 func (s *State) decideSilence(r *relay, date contactDate) {
-	switch {
+	switch longStops := s.listStopsBeyondGrace(date); {
 	case s.hasMissedGrace(r):
 		returnedAtMs := s.scheduleReturn(r, date)
 		r.Undecided = s.creditTimeWithin(r, r.Undecided, returnedAtMs, s.header.TimeMs)
 		s.forfeitSilence(r, s.header.TimeMs)
 		r.advanceClock(returnedAtMs)
-	case date.downtime.GetEndMs()-date.downtime.GetStartMs() > s.getGraceMs():
-		s.forfeitReportedDowntime(r, date)
+	case len(longStops) > 0:
+		s.forfeitReportedDowntime(r, date, longStops)
 	default:
 		s.confirmUndecidedTime(r, s.getKeepaliveDeadlineMs(date.heardAtMs))
 	}

@@ -46,6 +46,7 @@ func (s *State) RecordDatedPresence(relayIDs []protocol.RelayID, reported *apiv1
 		} else if s.rules.decidesSilenceOnContact {
 			s.decideSilence(r, date)
 		}
+		s.reclaimUptimes(r, date.stops)
 		s.recordContact(r, date)
 		if s.rules.decidesSilenceOnContact {
 			s.header.LastContactAtMs, s.header.LastContactRound = s.header.TimeMs, s.header.SealedRound

@@ -15,8 +15,8 @@ type contactDate struct {
 	round     uint64
 	// minTimeMs had passed when the report was made, and dates a return.
 	minTimeMs int64
-	// downtime is nil unless the date is that of one relay, which has reported its last stop.
-	downtime *apiv1.Period
+	// stops is nil unless the date is that of one relay, which has reported them. They are oldest first.
+	stops []*apiv1.Period
 	// earlierUptimes are the payable times between that relay's earlier stops.
 	earlierUptimes []*apiv1.Period
 }

@@ -16,7 +16,7 @@ func TestClosedStreamKeepsOnlyThePayForUndecidedTime(t *testing.T) {
 	runOutage(network, 2*epochLength, 1)
 	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
 	runOutage(network, epochLength, 1)
-	require.EqualValues(t, 10+2+1, network.GetStream(1).Deposit, "an interval, a round and the rounding")
+	require.EqualValues(t, 10+2+1+10+1, network.GetStream(1).Deposit, "an excused interval and round, a reclaimable interval, and the rounding of each")
 	require.NoError(t, network.CheckInvariants())
 	runOutage(network, 4*epochLength, 1)
 	require.Equal(t, 1<<30-network.GetStream(1).TotalPaid, network.GetStream(1).Refund)

@@ -20,9 +20,13 @@ func (s *State) addRecentInterruption() {
 // expireInterruptions allows one interval for a keepalive and one for its report. It counts rounds, which leaves out
 // the delay of further interruptions.
 func (s *State) expireInterruptions() {
-	s.header.RecentInterruptions = slices.DeleteFunc(s.header.RecentInterruptions, func(interruption *statepb.Interruption) bool {
+	isExpired := func(interruption *statepb.Interruption) bool {
 		return s.header.SealedRound-interruption.Round > s.countRounds(2*s.getPresenceIntervalMs())
-	})
+	}
+	if slices.ContainsFunc(s.header.RecentInterruptions, isExpired) {
+		s.recordInterruptedPeriod()
+		s.header.RecentInterruptions = slices.DeleteFunc(s.header.RecentInterruptions, isExpired)
+	}
 }
 
 // getInterruptionStartMs returns the start of the oldest recent interruption, or math.MaxInt64 if there is none.
@@ -44,15 +48,44 @@ func (s *State) addReportedDowntime(r *relay, date contactDate, report *apiv1.Re
 	if reported == nil || !s.rules.datesPresenceReports {
 		return date
 	}
-	endMs := max(reported.EndMs, 0)
-	date.downtime = &apiv1.Period{StartMs: min(max(reported.StartMs, 0), endMs), EndMs: endMs}
-	// A start before the last recorded keepalive comes from an outdated disk, or was reported already. It counts as unknown.
-	if reported.StartMs < r.HeardAtMs-2*s.getPresenceIntervalMs() {
-		date.downtime.StartMs = endMs
+	for _, stop := range listReportedStops(report) {
+		// A start before the last recorded keepalive comes from an outdated disk, or was reported already. It counts as unknown.
+		if stop.StartMs < r.HeardAtMs-2*s.getPresenceIntervalMs() {
+			stop.StartMs, date.stops = stop.EndMs, nil
+		}
+		date.stops = append(date.stops, stop)
 	}
-	date.earlierUptimes = s.limitEarlierUptimes(date, report.EarlierUptimes)
-	date.minTimeMs = max(endMs, min(date.minTimeMs, s.getInterruptionStartMs()))
+	date.earlierUptimes = s.limitEarlierUptimes(date, listUptimesBefore(date.stops))
+	date.minTimeMs = max(reported.EndMs, min(date.minTimeMs, s.getInterruptionStartMs()))
 	return date
+}
+
+// listReportedStops returns the stop before each of report.EarlierUptimes, and then the last one. No time or length is negative.
+func listReportedStops(report *apiv1.ReportedDowntime) (stops []*apiv1.Period) {
+	addStop := func(startMs, endMs int64) {
+		stops = append(stops, &apiv1.Period{StartMs: max(0, min(startMs, endMs)), EndMs: max(0, endMs)})
+	}
+	for index, uptime := range report.EarlierUptimes {
+		if endMs := max(0, uptime.GetStartMs()); index == 0 {
+			addStop(endMs-max(0, report.FirstDowntimeMs), endMs)
+		} else {
+			addStop(report.EarlierUptimes[index-1].GetEndMs(), endMs)
+		}
+	}
+	addStop(report.Period.StartMs, report.Period.EndMs)
+	return stops
+}
+
+// listUptimesBefore returns the time before each of stops in which the relay ran. A first stop without a length has none.
+func listUptimesBefore(stops []*apiv1.Period) (uptimes []*apiv1.Period) {
+	var startMs int64
+	for index, stop := range stops {
+		if index > 0 || stop.StartMs < stop.EndMs {
+			uptimes = append(uptimes, &apiv1.Period{StartMs: startMs, EndMs: stop.StartMs})
+		}
+		startMs = stop.EndMs
+	}
+	return uptimes
 }
 
 // limitEarlierUptimes returns the parts of reported from the earliest time to which a report with date can move a return.
@@ -74,10 +107,15 @@ func (s *State) creditEarlierUptimes(r *relay, uptimes []*apiv1.Period) {
 		return
 	}
 	for _, uptime := range uptimes {
-		if s.advanceConfirmedClock(r, min(uptime.StartMs, s.header.TimeMs)); r.ClockAtMs < s.header.TimeMs {
-			s.addUndecidedTime(r, s.header.TimeMs)
-		}
+		s.deferTimeSince(r, uptime.StartMs)
 		r.Undecided = s.creditTimeWithin(r, r.Undecided, uptime.StartMs, uptime.EndMs)
+	}
+}
+
+// deferTimeSince leaves a serving relay's time from startMs up to the ledger's time undecided.
+func (s *State) deferTimeSince(r *relay, startMs int64) {
+	if s.advanceConfirmedClock(r, min(startMs, s.header.TimeMs)); r.ClockAtMs < s.header.TimeMs {
+		s.addUndecidedTime(r, s.header.TimeMs)
 	}
 }
 
@@ -107,27 +145,36 @@ func (s *State) deferExcusedTime(r *relay, endMs int64) {
 
 // decideExcusedTime runs at a relay's return, and pays r.ExcusedTime outside its downtime.
 func (s *State) decideExcusedTime(r *relay, date contactDate) {
-	downtime := date.downtime
-	if downtime == nil {
-		downtime = &apiv1.Period{StartMs: s.getUnpaidStartMs(r), EndMs: date.minTimeMs}
+	stops := date.stops
+	if stops == nil {
+		stops = []*apiv1.Period{{StartMs: s.getUnpaidStartMs(r), EndMs: date.minTimeMs}}
 	}
-	s.decideByDowntime(r, r.ExcusedTime, downtime)
+	s.decideByDowntime(r, r.ExcusedTime, stops)
 	r.ExcusedTime = nil
 }
 
-// decideByDowntime pays times outside downtime. As at every return, the last interval is paid too, for the error of its date.
-func (s *State) decideByDowntime(r *relay, times []*statepb.UndecidedTime, downtime *apiv1.Period) {
-	times = s.creditTimeWithin(r, times, 0, downtime.StartMs)
-	times = s.creditTimeWithin(r, times, downtime.EndMs-s.getPresenceIntervalMs(), s.header.TimeMs)
-	s.forfeitUndecidedTime(r, times, s.header.TimeMs)
+// decideByDowntime pays times outside stops. As at every return, the last interval of each is paid too, for the error of its date.
+func (s *State) decideByDowntime(r *relay, times []*statepb.UndecidedTime, stops []*apiv1.Period) {
+	var returnedAtMs int64
+	for _, stop := range stops {
+		times = s.creditTimeWithin(r, times, returnedAtMs, stop.StartMs)
+		returnedAtMs = stop.EndMs - s.getPresenceIntervalMs()
+	}
+	s.forfeitUndecidedTime(r, s.creditTimeWithin(r, times, returnedAtMs, s.header.TimeMs), s.header.TimeMs)
 }
 
-// forfeitReportedDowntime ends a silence that only an interruption kept within the grace, which date.downtime exceeds.
-func (s *State) forfeitReportedDowntime(r *relay, date contactDate) {
+// listStopsBeyondGrace returns those of date.stops that no keepalive could have kept within the grace.
+func (s *State) listStopsBeyondGrace(date contactDate) []*apiv1.Period {
+	return slices.DeleteFunc(slices.Clone(date.stops), func(stop *apiv1.Period) bool { return stop.EndMs-stop.StartMs <= s.getGraceMs() })
+}
+
+// forfeitReportedDowntime ends a silence that only an interruption kept within the grace, which each of stops exceeds.
+func (s *State) forfeitReportedDowntime(r *relay, date contactDate, stops []*apiv1.Period) {
 	s.advanceConfirmedClock(r, s.header.TimeMs)
-	s.decideByDowntime(r, r.Undecided, date.downtime)
-	r.Undecided, date.minTimeMs = nil, date.downtime.EndMs
-	if date.downtime.StartMs <= s.getKeepaliveDeadlineMs(s.header.TimeMs) { // A pending return is unpaid from the last seal on.
+	s.decideByDowntime(r, r.Undecided, stops)
+	last := stops[len(stops)-1]
+	r.Undecided, date.minTimeMs = nil, last.EndMs
+	if last.StartMs <= s.getKeepaliveDeadlineMs(s.header.TimeMs) { // A pending return is unpaid from the last seal on.
 		s.scheduleReturn(r, date)
 	}
 }
@@ -141,9 +188,6 @@ func (s *State) expireInterruptedTime() {
 			s.forfeitUndecidedTime(r, expired, s.header.TimeMs)
 			r.Undecided = remaining
 		}
-		r.ExcusedTime = slices.DeleteFunc(r.ExcusedTime, func(excused *statepb.UndecidedTime) bool {
-			_, lastEpoch := s.getJoinedEpochs(excused.Epoch)
-			return !s.isDeductible(lastEpoch)
-		})
+		r.ExcusedTime = slices.DeleteFunc(r.ExcusedTime, func(excused *statepb.UndecidedTime) bool { return s.isPayFinal(excused.Epoch) })
 	}
 }

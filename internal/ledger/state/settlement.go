@@ -58,6 +58,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	s.closeClocks()
+	s.expireReclaimableTime()
 	for _, r := range s.relays {
 		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
 		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
@@ -93,7 +94,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		}
 		s.payRelay(r, amount)
 		undecidedMs := s.sumUndecidedMs(r)
-		hasShortfall := r.UnpaidMs+r.CarriedUnpaidMs > 0 || undecidedMs > 0 && len(r.assignments) > 0
+		hasShortfall := r.UnpaidMs > 0 || r.CarriedUnpaidMs != 0 || undecidedMs > 0 && len(r.assignments) > 0
 		if amount > 0 || hasShortfall && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
 			settlement.Payments = append(settlement.Payments, &apiv1.Payment{

@@ -40,7 +40,15 @@ func (s *State) addUndecidedTime(r *relay, timeMs int64) {
 		undecided.Streams = append(undecided.Streams,
 			&statepb.StreamPrice{StreamId: uint32(assigned.streamID), Price: lookUp(s.streams, assigned.streamID).getPrice()})
 	}
+	if last := len(r.Undecided) - 1; last >= 0 && isContinuedBy(r.Undecided[last], undecided) {
+		undecided.Period.StartMs, r.Undecided = r.Undecided[last].Period.StartMs, r.Undecided[:last]
+	}
 	r.Undecided, r.ClockAtMs = append(r.Undecided, undecided), timeMs
+}
+
+func isContinuedBy(earlier, later *statepb.UndecidedTime) bool {
+	return earlier.Period.EndMs == later.Period.StartMs && earlier.Epoch == later.Epoch &&
+		slices.EqualFunc(earlier.Streams, later.Streams, (*statepb.StreamPrice).EqualVT)
 }
 
 // advanceForfeitedClock accounts a silence beyond the grace up to timeMs. A whole grace in which the ledger heard from no
@@ -108,6 +116,7 @@ func (s *State) decideUndecidedTime(r *relay, paidEndMs, absenceEndMs int64) {
 
 // forfeitUndecidedTime accounts times as the relay's unpaid time up to absenceEndMs, and after that as nobody's absence.
 func (s *State) forfeitUndecidedTime(r *relay, times []*statepb.UndecidedTime, absenceEndMs int64) {
+	s.keepReclaimableTime(r, times, absenceEndMs)
 	for _, undecided := range times {
 		period := undecided.Period
 		r.addUnpaidPeriod(period.StartMs, period.EndMs)
@@ -192,11 +201,11 @@ func (s *State) sumUndecidedMs(r *relay) (undecidedMs int64) {
 	return undecidedMs
 }
 
-// sumUndecidedPay returns, by stream ID, the most that each deposit may still have to pay for undecided time.
+// sumUndecidedPay returns, by stream ID, the most that each deposit may still have to pay for undecided or reclaimable time.
 func (s *State) sumUndecidedPay() map[uint32]uint64 {
 	amounts := map[uint32]uint64{}
 	for _, r := range s.relays {
-		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
+		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided, r.ReclaimableTime) {
 			for _, held := range undecided.Streams {
 				amounts[held.StreamId] = addSaturating(amounts[held.StreamId], s.computeMaxPay(held.Price, undecided.Period.EndMs-undecided.Period.StartMs))
 			}

@@ -60,8 +60,10 @@ type StateHeader struct {
 	PendingReturns []*PendingReturn `protobuf:"bytes,60,rep,name=pending_returns,json=pendingReturns,proto3" json:"pending_returns,omitempty"`
 	// Rules 3. Those after which a running relay may still be unreported, oldest first.
 	RecentInterruptions []*Interruption `protobuf:"bytes,61,rep,name=recent_interruptions,json=recentInterruptions,proto3" json:"recent_interruptions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Rules 3. The times in which an interruption that is no longer recent may have hidden a running relay, oldest first.
+	InterruptedPeriods []*v1.Period `protobuf:"bytes,62,rep,name=interrupted_periods,json=interruptedPeriods,proto3" json:"interrupted_periods,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -265,6 +267,13 @@ func (x *StateHeader) GetPendingReturns() []*PendingReturn {
 func (x *StateHeader) GetRecentInterruptions() []*Interruption {
 	if x != nil {
 		return x.RecentInterruptions
+	}
+	return nil
+}
+
+func (x *StateHeader) GetInterruptedPeriods() []*v1.Period {
+	if x != nil {
+		return x.InterruptedPeriods
 	}
 	return nil
 }
@@ -802,6 +811,8 @@ type RelayState struct {
 	ExcusedUntilMs int64 `protobuf:"varint,42,opt,name=excused_until_ms,json=excusedUntilMs,proto3" json:"excused_until_ms,omitempty"`
 	// Rules 3. The part of a silence beyond the grace that precedes excused_until_ms. The relay's return decides it.
 	ExcusedTime []*UndecidedTime `protobuf:"bytes,43,rep,name=excused_time,json=excusedTime,proto3" json:"excused_time,omitempty"`
+	// Rules 3. The unpaid time of this silence in which an interruption may have lost keepalives. The relay's return can reclaim it.
+	ReclaimableTime []*UndecidedTime `protobuf:"bytes,44,rep,name=reclaimable_time,json=reclaimableTime,proto3" json:"reclaimable_time,omitempty"`
 	// Rules 3. The keys that ReplaceNodeKey has replaced.
 	RetiredNodeKeys [][]byte `protobuf:"bytes,21,rep,name=retired_node_keys,json=retiredNodeKeys,proto3" json:"retired_node_keys,omitempty"`
 	// Rules 3. True from a join before the launch until the first presence report that names the relay.
@@ -1003,6 +1014,13 @@ func (x *RelayState) GetExcusedUntilMs() int64 {
 func (x *RelayState) GetExcusedTime() []*UndecidedTime {
 	if x != nil {
 		return x.ExcusedTime
+	}
+	return nil
+}
+
+func (x *RelayState) GetReclaimableTime() []*UndecidedTime {
+	if x != nil {
+		return x.ReclaimableTime
 	}
 	return nil
 }
@@ -2330,7 +2348,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xa2\t\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xea\t\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2360,7 +2378,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12last_contact_at_ms\x182 \x01(\x03R\x0flastContactAtMs\x12,\n" +
 	"\x12last_contact_round\x183 \x01(\x04R\x10lastContactRound\x12E\n" +
 	"\x0fpending_returns\x18< \x03(\v2\x1c.streamjury.v1.PendingReturnR\x0ependingReturns\x12N\n" +
-	"\x14recent_interruptions\x18= \x03(\v2\x1b.streamjury.v1.InterruptionR\x13recentInterruptions\"?\n" +
+	"\x14recent_interruptions\x18= \x03(\v2\x1b.streamjury.v1.InterruptionR\x13recentInterruptions\x12F\n" +
+	"\x13interrupted_periods\x18> \x03(\v2\x15.streamjury.v1.PeriodR\x12interruptedPeriods\"?\n" +
 	"\fInterruption\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"h\n" +
@@ -2403,7 +2422,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xec\t\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xb5\n" +
+	"\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2432,7 +2452,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\tundecided\x18( \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\tundecided\x12*\n" +
 	"\x11carried_unpaid_ms\x18) \x01(\x03R\x0fcarriedUnpaidMs\x12(\n" +
 	"\x10excused_until_ms\x18* \x01(\x03R\x0eexcusedUntilMs\x12?\n" +
-	"\fexcused_time\x18+ \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\vexcusedTime\x12*\n" +
+	"\fexcused_time\x18+ \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\vexcusedTime\x12G\n" +
+	"\x10reclaimable_time\x18, \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\x0freclaimableTime\x12*\n" +
 	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\x124\n" +
 	"\x16awaits_first_keepalive\x18\x1e \x01(\bR\x14awaitsFirstKeepalive\x129\n" +
 	"\x19shared_outage_start_round\x18\x1f \x01(\x04R\x16sharedOutageStartRound\x12L\n" +
@@ -2597,48 +2618,50 @@ var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	2,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
 	11, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
 	1,  // 7: streamjury.v1.StateHeader.recent_interruptions:type_name -> streamjury.v1.Interruption
-	26, // 8: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	28, // 9: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	6,  // 10: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	7,  // 11: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	29, // 12: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	14, // 13: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	13, // 14: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	30, // 15: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	10, // 16: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	10, // 17: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
-	9,  // 18: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
-	28, // 19: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
-	12, // 20: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
-	28, // 21: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
-	16, // 22: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
-	31, // 23: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	19, // 24: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	18, // 25: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	32, // 26: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	17, // 27: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	28, // 28: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	16, // 29: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	16, // 30: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	33, // 31: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	24, // 32: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 33: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	34, // 34: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	22, // 35: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	21, // 36: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	35, // 37: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	36, // 38: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	8,  // 39: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	15, // 40: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	20, // 41: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	37, // 42: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	25, // 43: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	38, // 44: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	28, // 8: streamjury.v1.StateHeader.interrupted_periods:type_name -> streamjury.v1.Period
+	26, // 9: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	28, // 10: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	6,  // 11: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	7,  // 12: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	29, // 13: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	14, // 14: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	13, // 15: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	30, // 16: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	10, // 17: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	10, // 18: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
+	10, // 19: streamjury.v1.RelayState.reclaimable_time:type_name -> streamjury.v1.UndecidedTime
+	9,  // 20: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
+	28, // 21: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
+	12, // 22: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
+	28, // 23: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
+	16, // 24: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	31, // 25: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	19, // 26: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	18, // 27: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	32, // 28: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	17, // 29: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	28, // 30: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	16, // 31: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	16, // 32: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	33, // 33: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	24, // 34: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 35: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	34, // 36: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	22, // 37: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	21, // 38: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	35, // 39: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	36, // 40: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	8,  // 41: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	15, // 42: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	20, // 43: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	37, // 44: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	25, // 45: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	38, // 46: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }

@@ -85,6 +85,13 @@ func (m *StateHeader) CloneVT() *StateHeader {
 		}
 		r.RecentInterruptions = tmpContainer
 	}
+	if rhs := m.InterruptedPeriods; rhs != nil {
+		tmpContainer := make([]*v1.Period, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.InterruptedPeriods = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -310,6 +317,13 @@ func (m *RelayState) CloneVT() *RelayState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ExcusedTime = tmpContainer
+	}
+	if rhs := m.ReclaimableTime; rhs != nil {
+		tmpContainer := make([]*UndecidedTime, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReclaimableTime = tmpContainer
 	}
 	if rhs := m.RetiredNodeKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -987,6 +1001,23 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 			}
 		}
 	}
+	if len(this.InterruptedPeriods) != len(that.InterruptedPeriods) {
+		return false
+	}
+	for i, vx := range this.InterruptedPeriods {
+		vy := that.InterruptedPeriods[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.Period{}
+			}
+			if q == nil {
+				q = &v1.Period{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1387,6 +1418,23 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 	}
 	for i, vx := range this.ExcusedTime {
 		vy := that.ExcusedTime[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UndecidedTime{}
+			}
+			if q == nil {
+				q = &UndecidedTime{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.ReclaimableTime) != len(that.ReclaimableTime) {
+		return false
+	}
+	for i, vx := range this.ReclaimableTime {
+		vy := that.ReclaimableTime[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &UndecidedTime{}
@@ -2268,6 +2316,20 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.InterruptedPeriods) > 0 {
+		for iNdEx := len(m.InterruptedPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InterruptedPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.RecentInterruptions) > 0 {
 		for iNdEx := len(m.RecentInterruptions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RecentInterruptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2917,6 +2979,20 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReclaimableTime) > 0 {
+		for iNdEx := len(m.ReclaimableTime) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReclaimableTime[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.ExcusedTime) > 0 {
 		for iNdEx := len(m.ExcusedTime) - 1; iNdEx >= 0; iNdEx-- {
@@ -4484,6 +4560,12 @@ func (m *StateHeader) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.InterruptedPeriods) > 0 {
+		for _, e := range m.InterruptedPeriods {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4764,6 +4846,12 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if len(m.ExcusedTime) > 0 {
 		for _, e := range m.ExcusedTime {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReclaimableTime) > 0 {
+		for _, e := range m.ReclaimableTime {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5930,6 +6018,40 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecentInterruptions = append(m.RecentInterruptions, &Interruption{})
 			if err := m.RecentInterruptions[len(m.RecentInterruptions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterruptedPeriods", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InterruptedPeriods = append(m.InterruptedPeriods, &v1.Period{})
+			if err := m.InterruptedPeriods[len(m.InterruptedPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7710,6 +7832,40 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExcusedTime = append(m.ExcusedTime, &UndecidedTime{})
 			if err := m.ExcusedTime[len(m.ExcusedTime)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimableTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReclaimableTime = append(m.ReclaimableTime, &UndecidedTime{})
+			if err := m.ReclaimableTime[len(m.ReclaimableTime)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
