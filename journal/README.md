@@ -136,6 +136,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
+- [`account statement` reverses the sign of a total above 2^63](bugs/statement-total-overflows.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [One unreadable block in `archive/` keeps a ledger node from ever starting](bugs/unreadable-archive-stops-node.md)
