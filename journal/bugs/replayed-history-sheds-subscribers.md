@@ -1,0 +1,21 @@
+# A restarted relay counts replayed history as its rate, and closes subscriptions
+
+Status: open
+
+**Found by** an independent test of the promises, on real processes.
+
+**Promise.** A restart costs an honest relay at most its pay for that time. A relay closes subscriptions only past `bandwidth_mbit`.
+
+**Symptom.** A stream has run for 220 s at a steady 36 kB/s. A relay's 20 billed subscribers use half of its `bandwidth_mbit`. After a clean restart,
+which left 1 ms unpaid, it served 11 of them, and all only after a minute. With `T` = 20 s, receipts withheld 48% of the next epoch's pay.
+A restart after 20 s of the stream closed none and cost nothing.
+
+**Cause.** The publisher replays up to 8 MiB of each stream to a relay without history (`maxReplayBytes`). `appendFrameLocked` adds those batches to `batchBytes`, which
+`bandwidthMeter` (internal/relay/bandwidth.go) takes as what every subscription has received in the last minute, although none reads them.
+
+By calculation, 8 MiB looks like 1.1 Mbit/s for each subscription, so at the default of 1,000 Mbit/s a relay keeps about 900 subscribers of such streams.
+By reading, a newly assigned relay, and one that returns from a long partition, get a replay too.
+
+**Not tried.** Weighting each batch by the age of its publish time.
+
+**Test.** test/reproductions/core/replayed-history-sheds-subscribers.sh.
