@@ -1,6 +1,6 @@
 # One unreadable block in `archive/` keeps a ledger node from ever starting
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -14,4 +14,9 @@ The same byte, changed through the file, causes a rebuild.
 `archive.Open` removes nothing after a fatal error. `getValue` and `scan` return an `EIO` without marking the archive as damaged.
 [unreadable-block-stops-node](unreadable-block-stops-node.md) covered only the log and the snapshot.
 
-**Test.** test/reproductions/tools/unreadable-archive-stops-node.sh.
+**Fix.** The archive's file system turns a table read's `EIO` into Pebble's corruption error, and marks the archive as damaged. That covers queries, the indexer and background work in one place.
+As for a wrong checksum, a running node exits, and its next start rebuilds the archive.
+
+**Cost.** A transient `EIO` causes a restart and a rebuild.
+
+**Test.** `TestArchiveWithAnUnreadableBlockIsRebuilt` in internal/ledger/archive fails each read in turn.

@@ -120,7 +120,7 @@ func (a *Archive) callPebble(call func() error) error {
 
 func (a *Archive) openDatabase() (err error) {
 	a.database, err = pebble.Open(a.config.Directory, &pebble.Options{
-		FS:                 a.config.FS,
+		FS:                 &damageReportingFS{a.config.FS, a.reportDamage},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatNewest,
 		MemTableSize:       memTableBytes,
