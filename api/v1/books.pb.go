@@ -445,10 +445,13 @@ func (x *HoldingStatement) GetUnexplainedAmount() int64 {
 }
 
 type MovementTotal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          MovementKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=streamjury.v1.MovementKind" json:"kind,omitempty"`
-	Credit        uint64                 `protobuf:"varint,2,opt,name=credit,proto3" json:"credit,omitempty"`
-	Debit         uint64                 `protobuf:"varint,3,opt,name=debit,proto3" json:"debit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   MovementKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=streamjury.v1.MovementKind" json:"kind,omitempty"`
+	Credit uint64                 `protobuf:"varint,2,opt,name=credit,proto3" json:"credit,omitempty"`
+	Debit  uint64                 `protobuf:"varint,3,opt,name=debit,proto3" json:"debit,omitempty"`
+	// The supply does not bound a total. Its value is credit_high * 2^64 + credit, and likewise for the debit.
+	CreditHigh    uint64 `protobuf:"varint,4,opt,name=credit_high,json=creditHigh,proto3" json:"credit_high,omitempty"`
+	DebitHigh     uint64 `protobuf:"varint,5,opt,name=debit_high,json=debitHigh,proto3" json:"debit_high,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +503,20 @@ func (x *MovementTotal) GetCredit() uint64 {
 func (x *MovementTotal) GetDebit() uint64 {
 	if x != nil {
 		return x.Debit
+	}
+	return 0
+}
+
+func (x *MovementTotal) GetCreditHigh() uint64 {
+	if x != nil {
+		return x.CreditHigh
+	}
+	return 0
+}
+
+func (x *MovementTotal) GetDebitHigh() uint64 {
+	if x != nil {
+		return x.DebitHigh
 	}
 	return 0
 }
@@ -788,11 +805,15 @@ const file_streamjury_v1_books_proto_rawDesc = "" +
 	"\x0eopening_amount\x18\x02 \x01(\x04R\ropeningAmount\x12%\n" +
 	"\x0eclosing_amount\x18\x03 \x01(\x04R\rclosingAmount\x124\n" +
 	"\x06totals\x18\x04 \x03(\v2\x1c.streamjury.v1.MovementTotalR\x06totals\x12-\n" +
-	"\x12unexplained_amount\x18\x05 \x01(\x12R\x11unexplainedAmount\"n\n" +
+	"\x12unexplained_amount\x18\x05 \x01(\x12R\x11unexplainedAmount\"\xae\x01\n" +
 	"\rMovementTotal\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.streamjury.v1.MovementKindR\x04kind\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x03 \x01(\x04R\x05debit\"\x80\x01\n" +
+	"\x05debit\x18\x03 \x01(\x04R\x05debit\x12\x1f\n" +
+	"\vcredit_high\x18\x04 \x01(\x04R\n" +
+	"creditHigh\x12\x1d\n" +
+	"\n" +
+	"debit_high\x18\x05 \x01(\x04R\tdebitHigh\"\x80\x01\n" +
 	"\rDatedMovement\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x123\n" +

@@ -134,6 +134,8 @@ func (m *MovementTotal) CloneVT() *MovementTotal {
 	r.Kind = m.Kind
 	r.Credit = m.Credit
 	r.Debit = m.Debit
+	r.CreditHigh = m.CreditHigh
+	r.DebitHigh = m.DebitHigh
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -404,6 +406,12 @@ func (this *MovementTotal) EqualVT(that *MovementTotal) bool {
 		return false
 	}
 	if this.Debit != that.Debit {
+		return false
+	}
+	if this.CreditHigh != that.CreditHigh {
+		return false
+	}
+	if this.DebitHigh != that.DebitHigh {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -828,6 +836,16 @@ func (m *MovementTotal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DebitHigh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DebitHigh))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.CreditHigh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditHigh))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Debit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Debit))
 		i--
@@ -1174,6 +1192,12 @@ func (m *MovementTotal) SizeVT() (n int) {
 	}
 	if m.Debit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Debit))
+	}
+	if m.CreditHigh != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreditHigh))
+	}
+	if m.DebitHigh != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DebitHigh))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2086,6 +2110,44 @@ func (m *MovementTotal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Debit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditHigh", wireType)
+			}
+			m.CreditHigh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditHigh |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DebitHigh", wireType)
+			}
+			m.DebitHigh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DebitHigh |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

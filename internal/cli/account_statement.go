@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"math/big"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -26,18 +27,18 @@ func (c *accountStatementCommand) Run(s *session) error {
 		return err
 	}
 	var records []output.Record
-	addLine := func(holding, item any, amount int64) {
+	addLine := func(holding, item, amount any) {
 		records = append(records, output.NewRecord("holding", holding).Add("item", item).Add("amount", amount).
 			Add("from", output.ConvertExactTime(statement.Period.GetStartMs())).Add("to", output.ConvertExactTime(statement.Period.GetEndMs())))
 	}
 	for _, holding := range statement.Holdings {
 		addLine(holding.Kind, "opening", int64(holding.OpeningAmount))
 		for _, total := range holding.Totals {
-			if total.Credit > 0 {
-				addLine(holding.Kind, total.Kind, int64(total.Credit))
+			if credit := joinWords(total.CreditHigh, total.Credit); credit.Sign() > 0 {
+				addLine(holding.Kind, total.Kind, credit)
 			}
-			if total.Debit > 0 {
-				addLine(holding.Kind, total.Kind, -int64(total.Debit))
+			if debit := joinWords(total.DebitHigh, total.Debit); debit.Sign() > 0 {
+				addLine(holding.Kind, total.Kind, debit.Neg(debit))
 			}
 		}
 		addLine(holding.Kind, "closing", int64(holding.ClosingAmount))
@@ -49,6 +50,12 @@ func (c *accountStatementCommand) Run(s *session) error {
 		addLine(nil, "withheld_from_relays", int64(statement.WithheldPay))
 	}
 	return c.printList(s, output.IterateRecords(records))
+}
+
+// joinWords returns high * 2^64 + low.
+func joinWords(high, low uint64) *big.Int {
+	number := new(big.Int).SetUint64(high)
+	return number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(low))
 }
 
 type accountMovementsCommand struct {

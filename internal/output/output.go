@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -71,6 +72,7 @@ func GetEnumName(value protoreflect.Enum) string {
 func normalizeValue(value any) any {
 	switch value := value.(type) {
 	case uint64, uint32, string: // The most frequent types skip the searches for methods.
+	case *big.Int: // A number, although it is a Stringer.
 	case []byte:
 		return hex.EncodeToString(value)
 	case protoreflect.Enum:

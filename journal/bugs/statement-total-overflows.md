@@ -1,6 +1,6 @@
 # `account statement` reverses the sign of a total above 2^63
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -10,4 +10,10 @@ Status: open
 **Cause** (read). The supply bounds a holding, but not its turnover. `accountStatementCommand.Run` converts `credit` and `debit` to `int64`. Above 2^64 the archive's
 `totals` wrap too, and with them the API's answer.
 
-**Test.** test/reproductions/tools/statement-total-overflows.sh.
+**Fix.** The archive sums in 128 bits, and `MovementTotal` has the high words. A stored total has a second entry only if those are not 0, so existing archives need no rebuild.
+
+**Rejected option.** Refusing such a period would still need the wider sums, to notice the overflow.
+
+**Cost.** Two API fields. An archive whose totals had wrapped before the fix must be deleted, so that the node rebuilds it.
+
+**Test.** `TestStatementTotalsAreExactBeyond64Bits` in internal/cli, and `TestTotalsKeepTheirCarryThroughEncodingAndReversal` in internal/ledger/archive.
