@@ -142,10 +142,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
-- [`account statement` reverses the sign of a total above 2^63](bugs/statement-total-overflows.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
-- [One unreadable block in `archive/` keeps a ledger node from ever starting](bugs/unreadable-archive-stops-node.md)
 
 ### Not reproduced
 
@@ -499,6 +497,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page that was short of CPU delivered something else before a rewind](bugs/starved-page-reports-no-rewind-first.md)
 - [A statement reconciles even when a movement is missing](bugs/statement-hides-missing-movement.md)
 - [`sponsor statement --stream` loses a past period once the name is reused](bugs/statement-loses-reopened-stream.md)
+- [`account statement` reverses the sign of a total above 2^63](bugs/statement-total-overflows.md)
 - [`ledger status` omits a replaced member that still votes](bugs/status-omits-replaced-voter.md)
 - [A finished publisher's last rate shields every dropper on its relays](bugs/stopped-publisher-shields-dropper.md)
 - [A second run stays hidden after the partition if the one substituted relay has stopped](bugs/stopped-relay-hides-second-run.md)
@@ -524,6 +523,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`case list --relay` and `stream list --relay` succeed for an unknown relay](bugs/unknown-relay-filter-succeeds.md)
 - [After a ledger outage, a running relay lost pay if an epoch ended before its first keepalive](bugs/unpaid-after-ledger-outage.md)
 - [`unpaid_ms` omits time that is lost just before a ledger outage](bugs/unpaid-time-omits-silence-before-outage.md)
+- [One unreadable block in `archive/` keeps a ledger node from ever starting](bugs/unreadable-archive-stops-node.md)
 - [One unreadable block keeps a ledger node from ever starting](bugs/unreadable-block-stops-node.md)
 - [`ledger repair` cannot rewrite a record in an unreadable block](bugs/unreadable-block-stops-repair.md)
 - [One unreadable block makes `ledger salvage` recover nothing](bugs/unreadable-block-stops-salvage.md)
