@@ -129,7 +129,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
-- [Other subscribers' live backups leave no room for a failover](bugs/live-backups-block-failover.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -310,6 +309,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The history checker's workload avoided three hard moments](bugs/lenient-robustness-workload.md)
 - [The trials had rows without a target, and omitted the cartel's tactics](bugs/lenient-trial-targets.md)
 - [With a live backup, a subscriber has one feed for as long as its primary is down](bugs/live-backup-keeps-one-feed.md)
+- [Other subscribers' live backups leave no room for a failover](bugs/live-backups-block-failover.md)
 - [A pause of four epochs, or a lost machine, ejected an honest relay](bugs/long-pause-ejects.md)
 - [With rounds longer than the grace, a relay lost pay for time before its outage](bugs/long-rounds-unpay-served-time.md)
 - [Long samples of a bursty stream empty the sentinel's budget](bugs/long-samples-empty-the-budget.md)

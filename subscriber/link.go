@@ -41,13 +41,15 @@ type provenRun struct {
 func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 	switch target := s.links[action.Relay]; action.Kind {
 	case subscribercore.ActionDial:
-		s.links[action.Relay] = s.openLinkLocked(action.Relay, action.Mode)
+		s.links[action.Relay] = s.openLinkLocked(action.Relay, action.Mode, action.IsRedundant)
 	case subscribercore.ActionClose:
 		target.Close()
 		delete(s.links, action.Relay)
 		s.queue.resumed.Broadcast()
 	case subscribercore.ActionSetMode:
 		target.SetMode(action.Mode)
+	case subscribercore.ActionSetRedundant:
+		target.SetRedundant(action.IsRedundant)
 	case subscribercore.ActionPing:
 		s.stats.Pings++
 		target.SendPing()
@@ -63,7 +65,7 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 	}
 }
 
-func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
+func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, isRedundant bool) *link {
 	opened := &link{relay: relay, endpoint: s.grant.findRelay(relay), dialedAt: s.getTime()}
 	if replaced := s.links[relay]; replaced != nil {
 		opened.endpoint, opened.lastTicket = cmp.Or(opened.endpoint, replaced.endpoint), replaced.lastTicket
@@ -85,7 +87,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
-		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
+		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof, IsRedundant: isRedundant,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {

@@ -219,7 +219,9 @@ type Subscribe struct {
 	Mode  *SetMode `protobuf:"bytes,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	// Optional: the head proof of the latest frame that the subscriber has. A restarted relay learns from it which runs
 	// are superseded.
-	HeadProof     []byte `protobuf:"bytes,4,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	HeadProof []byte `protobuf:"bytes,4,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	// True when the subscriber has the stream from another relay too. A full relay closes such a connection first.
+	Redundant     bool `protobuf:"varint,5,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *Subscribe) GetHeadProof() []byte {
 		return x.HeadProof
 	}
 	return nil
+}
+
+func (x *Subscribe) GetRedundant() bool {
+	if x != nil {
+		return x.Redundant
+	}
+	return false
 }
 
 // SetMode ends the connection's live feed, if it has one, and starts another. The relay answers with SubscribeAck.
@@ -778,8 +787,10 @@ func (x *Status) GetBranchProof() []byte {
 // Apart from Repair, a subscriber or peer may send a burst of 128 frames, and then 2 a second and 1 for each batch of
 // its stream.
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// When set, it replaces Subscribe.redundant.
+	Redundant     *bool `protobuf:"varint,2,opt,name=redundant,proto3,oneof" json:"redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +830,13 @@ func (x *Ping) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Ping) GetRedundant() bool {
+	if x != nil && x.Redundant != nil {
+		return *x.Redundant
+	}
+	return false
 }
 
 type Pong struct {
@@ -1423,13 +1441,14 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"\x1astreamjury/v1/stream.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"%\n" +
 	"\tChallenge\x12\x18\n" +
-	"\abinding\x18\x01 \x01(\fR\abinding\"\x9b\x01\n" +
+	"\abinding\x18\x01 \x01(\fR\abinding\"\xb9\x01\n" +
 	"\tSubscribe\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12*\n" +
 	"\x04mode\x18\x03 \x01(\v2\x16.streamjury.v1.SetModeR\x04mode\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x04 \x01(\fR\theadProof\"\\\n" +
+	"head_proof\x18\x04 \x01(\fR\theadProof\x12\x1c\n" +
+	"\tredundant\x18\x05 \x01(\bR\tredundant\"\\\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xa5\x02\n" +
@@ -1465,9 +1484,12 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"E\n" +
 	"\x06Status\x12\x18\n" +
 	"\astalled\x18\x01 \x01(\bR\astalled\x12!\n" +
-	"\fbranch_proof\x18\x02 \x01(\fR\vbranchProof\"\x1c\n" +
+	"\fbranch_proof\x18\x02 \x01(\fR\vbranchProof\"M\n" +
 	"\x04Ping\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"J\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
+	"\tredundant\x18\x02 \x01(\bH\x00R\tredundant\x88\x01\x01B\f\n" +
+	"\n" +
+	"_redundant\"J\n" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
@@ -1594,6 +1616,7 @@ func file_streamjury_v1_stream_proto_init() {
 		return
 	}
 	file_streamjury_v1_ticket_proto_init()
+	file_streamjury_v1_stream_proto_msgTypes[10].OneofWrappers = []any{}
 	file_streamjury_v1_stream_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

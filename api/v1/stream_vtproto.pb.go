@@ -48,6 +48,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r := new(Subscribe)
 	r.Ticket = m.Ticket.CloneVT()
 	r.Mode = m.Mode.CloneVT()
+	r.Redundant = m.Redundant
 	if rhs := m.Proof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -253,6 +254,10 @@ func (m *Ping) CloneVT() *Ping {
 	}
 	r := new(Ping)
 	r.Nonce = m.Nonce
+	if rhs := m.Redundant; rhs != nil {
+		tmpVal := *rhs
+		r.Redundant = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -506,6 +511,9 @@ func (this *Subscribe) EqualVT(that *Subscribe) bool {
 	if string(this.HeadProof) != string(that.HeadProof) {
 		return false
 	}
+	if this.Redundant != that.Redundant {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -723,6 +731,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.Nonce != that.Nonce {
+		return false
+	}
+	if p, q := this.Redundant, that.Redundant; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1066,6 +1077,16 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Redundant {
+		i--
+		if m.Redundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.HeadProof) > 0 {
 		i -= len(m.HeadProof)
@@ -1541,6 +1562,16 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Redundant != nil {
+		i--
+		if *m.Redundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Nonce != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nonce))
@@ -2099,6 +2130,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Redundant {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2266,6 +2300,9 @@ func (m *Ping) SizeVT() (n int) {
 	_ = l
 	if m.Nonce != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nonce))
+	}
+	if m.Redundant != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2722,6 +2759,26 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				m.HeadProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3726,6 +3783,27 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Redundant = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,32 @@ func TestFullRelayDisplacesReserveTicketsAndThenBackupLinks(t *testing.T) {
 	first.expectFrame(wire.TypeHeartbeat)
 }
 
+func TestFullRelayDisplacesARedundantFeedForABackup(t *testing.T) {
+	t.Parallel()
+	const backupSlot = 1
+	f := newFixture(t, 2, withLimits(relay.Limits{MaxConnections: 2}))
+	subscribe := func(isRedundant bool) (*client, error) {
+		return f.trySubscribe(0, f.issueTicket(identity.GenerateKey(), backupSlot, testEpochLength), &apiv1.Subscribe{Redundant: isRedundant})
+	}
+	subscribeAndToggle := func(isRedundant bool) *client {
+		subscriber, err := subscribe(isRedundant)
+		require.NoError(t, err)
+		subscriber.sendControl(wire.TypePing, &apiv1.Ping{Redundant: new(!isRedundant)})
+		subscriber.expectFrame(wire.TypePong)
+		subscriber.expectIdle() // A Ping without the field changes nothing.
+		return subscriber
+	}
+	demoted, promoted := subscribeAndToggle(false), subscribeAndToggle(true)
+	_, err := subscribe(true)
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
+	_, err = subscribe(false)
+	require.NoError(t, err)
+	demoted.expectClose(apiv1.CloseCode_CLOSE_CODE_DISPLACED)
+	_, err = subscribe(false)
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
+	promoted.expectIdle()
+}
+
 func TestOneSponsorsTicketsCannotFillTheRelayForAnother(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, withLimits(relay.Limits{MaxConnections: 10}))

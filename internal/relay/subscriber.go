@@ -21,6 +21,8 @@ type subscriber struct {
 	// access changes only on the shard with stream.mutex held.
 	access    access
 	firstMode *apiv1.SetMode
+	// isRedundant is Subscribe.redundant, or the last Ping.redundant.
+	isRedundant bool
 	// isReplaced is set at once, while the close that is posted may wait behind further input.
 	isReplaced atomic.Bool
 	// unreadAckCount counts the consecutive SubscribeAck frames that were sent to a blocked socket.
@@ -58,7 +60,7 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	}
 	st.raiseRun(request.GetHeadProof(), now)
 	c.shard = st.pickShard()
-	return &subscriber{feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode()}, nil
+	return &subscriber{feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode(), isRedundant: request.GetRedundant()}, nil
 }
 
 func (sub *subscriber) start() error {
@@ -107,6 +109,8 @@ func (sub *subscriber) newCapacityRequest() admission.Request {
 	request.IsLimited = sub.access.batchLimit > 0
 	isPrimary := bytes.Equal(ticket.GetPrimaryRelay(r.StreamRoute, sub.access.slot).GetNodeKey(), s.nodeKey[:])
 	switch isReserve := sub.access.isReserve; {
+	case sub.isRedundant:
+		request.Priority = admission.Redundant
 	case isReserve && isPrimary:
 		request.Priority = admission.ReservePrimary
 	case isReserve:
@@ -173,10 +177,21 @@ func (sub *subscriber) handleFrame(frame wire.Frame) error {
 	case wire.TypeReceipt:
 		return decodeAndHandle(frame, sub.handleReceipt)
 	case wire.TypePing:
-		return decodeAndHandle(frame, sub.answerPing)
+		return decodeAndHandle(frame, sub.handlePing)
 	default:
 		return newUnexpectedFrameError(frame)
 	}
+}
+
+func (sub *subscriber) handlePing(ping *apiv1.Ping) error {
+	if s := sub.stream.server; ping.Redundant != nil {
+		sub.isRedundant = ping.GetRedundant()
+		request := sub.newCapacityRequest()
+		s.mutex.Lock()
+		s.subscribers.Update(sub, request)
+		s.mutex.Unlock()
+	}
+	return sub.answerPing(ping)
 }
 
 func (sub *subscriber) acknowledgeMode(mode *apiv1.SetMode) error {

@@ -22,7 +22,7 @@ func (l *Link) subscribe(ctx context.Context) {
 		subscribe = relayclient.SubscribeWebSocket
 	}
 	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
-		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), HeadProof: config.RunProof})
+		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), HeadProof: config.RunProof, Redundant: config.IsRedundant})
 	if err != nil {
 		l.emitClosed(ctx, err)
 		return

@@ -36,6 +36,8 @@ type Config struct {
 	Ticket   *apiv1.Ticket
 	Mode     subscribercore.Mode
 	Verifier Verifier
+	// IsRedundant is Subscribe.redundant.
+	IsRedundant bool
 	// RunProof, when set, shows the relay the highest run that the caller has seen.
 	RunProof wire.HeadProof
 	// HandleEvent receives the events in order and one at a time. The link reads nothing while it blocks. The last
@@ -74,6 +76,11 @@ func (l *Link) SetMode(mode subscribercore.Mode) { l.sendControl(wire.TypeSetMod
 
 // SendPing asks for a Pong.
 func (l *Link) SendPing() { l.sendControl(wire.TypePing, &apiv1.Ping{}) }
+
+// SetRedundant replaces Config.IsRedundant. The relay answers with a Pong.
+func (l *Link) SetRedundant(isRedundant bool) {
+	l.sendControl(wire.TypePing, &apiv1.Ping{Redundant: &isRedundant})
+}
 
 // RequestRepair asks for the batches with messages in (after, until].
 func (l *Link) RequestRepair(after, until protocol.Sequence) {

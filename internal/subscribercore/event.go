@@ -56,7 +56,7 @@ type Event struct {
 type ActionKind uint8
 
 const (
-	// ActionDial opens a link: Relay, Mode. The driver queues the link's frames until it is open. For a relay
+	// ActionDial opens a link: Relay, Mode, IsRedundant. The driver queues the link's frames until it is open. For a relay
 	// that has left the route it replaces any present link, and uses the relay's last endpoint.
 	ActionDial ActionKind = iota
 	// ActionClose closes a link, whose further events the driver discards: Relay.
@@ -82,6 +82,8 @@ const (
 	ActionClaim
 	// ActionEnd is the last action.
 	ActionEnd
+	// ActionSetRedundant tells a relay whether another feed delivers the stream too: Relay, IsRedundant.
+	ActionSetRedundant
 )
 
 // Claim is the basis of a withholding receipt.
@@ -97,6 +99,7 @@ type Action struct {
 	Kind                  ActionKind
 	Fault                 Fault
 	IsUncertain, IsRewind bool
+	IsRedundant           bool
 	Relay                 protocol.RelayID
 	Mode                  Mode
 	After, Until          protocol.Sequence

@@ -18,6 +18,8 @@ type behavior struct {
 	declaresGaps          bool
 	// isSilent sends no live frame, and hides that in its answers. isFrozen sends nothing, and isDown refuses connections.
 	isSilent, isFrozen, isDown bool
+	// isFull refuses redundant connections.
+	isFull bool
 	// liveDelay holds back the live feed, and repairDelay each repaired batch.
 	liveDelay, repairDelay, closeAfter time.Duration
 	deniesRepairs, claimsToBeBehind    bool
@@ -48,6 +50,7 @@ type modelRelay struct {
 
 type modelConnection struct {
 	isLive, isDead, hasCarriedBatch bool
+	isRedundant                     bool
 	position                        protocol.Sequence
 	// Frames keep their order in each direction.
 	lastArrival, lastRequest, lastRepair time.Time
@@ -172,8 +175,11 @@ func (r *modelRelay) execute(action Action) {
 }
 
 func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
+	if action.Kind == ActionDial || action.Kind == ActionSetRedundant {
+		connection.isRedundant = action.IsRedundant
+	}
 	switch {
-	case r.isDown:
+	case r.isDown, r.isFull && connection.isRedundant:
 		r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0)
 	case r.closure != nil && r.closure.Header.RunID == 0 && len(r.model.batches) > 0: // It has forgotten the stream.
 		r.sendEvent(connection, *r.closure, 0)
@@ -184,7 +190,7 @@ func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
 		fallthrough
 	case action.Kind == ActionDial, action.Kind == ActionSetMode:
 		r.startFeed(connection, action.Mode)
-	case action.Kind == ActionPing:
+	case action.Kind == ActionPing, action.Kind == ActionSetRedundant:
 		r.sendEvent(connection, LinkEvent{Kind: LinkPong, Head: connection.position}, 0)
 	case action.Kind == ActionRepair && !r.ignoresRepairs:
 		r.answerRepair(connection, action)

@@ -133,7 +133,7 @@ func (m *model) step(event Event) {
 	}
 	m.steps = append(m.steps, step{at: m.now, wakeAt: wakeAt, event: event, actions: actions, status: m.core.GetStatus()})
 	for _, action := range actions {
-		if action.Kind <= ActionReport {
+		if action.Kind <= ActionReport || action.Kind == ActionSetRedundant {
 			m.relays[action.Relay-1].execute(action)
 		}
 	}

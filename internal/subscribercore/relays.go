@@ -28,6 +28,9 @@ type relayState struct {
 	// failureCount counts consecutive links that failed early.
 	failureCount int
 	redialAt     time.Time
+	// isRedundant is what the last link has told the relay. It does not tell that again before redundantAt.
+	isRedundant bool
+	redundantAt time.Time
 	// neededAt is the last use as a backup, and idleCloseCount the number of recent clean periods.
 	neededAt       time.Time
 	idleCloseCount int
@@ -152,7 +155,7 @@ func removeRelay(relays []*relayState, removed *relayState) []*relayState {
 // ensureLink dials relay in mode unless it has a link. It returns false while the relay may not be dialed.
 func (s *Subscription) ensureLink(relay *relayState, mode Mode, pass search) bool {
 	if relay.link == nil {
-		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.isClosed() && !s.mayExceedLinkLimit(relay, mode, pass) && !s.reserveBackupLink(mode) {
+		if !s.isRedialDue(relay, mode) || relay != s.relays[0] && !s.isClosed() && !s.mayExceedLinkLimit(relay, mode, pass) && !s.reserveBackupLink(mode) {
 			return false
 		}
 		s.dialRelay(relay, mode)
@@ -171,7 +174,8 @@ func (s *Subscription) dialRelay(relay *relayState, mode Mode) {
 	timeout := DefaultConnectTimeout * time.Duration(min(1+relay.failureCount/2, maxTimeoutFactor))
 	relay.link, relay.dialedAt = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode, ConnectTimeout: timeout}), s.now
 	s.linkCount++
-	s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
+	relay.isRedundant = s.isFeedRedundant(relay, mode)
+	s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode, IsRedundant: relay.isRedundant})
 	relay.neededAt = s.now
 }
 

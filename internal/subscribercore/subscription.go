@@ -121,6 +121,7 @@ func (s *Subscription) reconcile() {
 		}
 		s.maintainRepairs()
 		s.closeIdleBackups()
+		s.updateRedundancy()
 		s.settleLoss()
 	}
 	for _, relay := range s.listActiveRelays() {

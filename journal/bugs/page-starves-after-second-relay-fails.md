@@ -26,7 +26,7 @@ had one that stalled for 55 s. web/subscriber/test/handshake_queue.test.ts tests
 
 **Fix.** The page avoids the failed handshakes (`RedialGate`, web/subscriber/src/driver/redial_gate.ts). After one has failed, a dial of that URL first sends a `HEAD`
 request, which all waiting dials share, and fails with it. A relay answers with 204 and `Access-Control-Allow-Origin`, so the page can tell it from a proxy's error page.
-All 30 subscriptions then resumed within the script's first poll of 1 s, and the median handshake took 19 ms. After all five relays had been refused for 45 s, the last
+All 30 subscriptions then resumed within the script's first poll of 1 s, and the median handshake took 19 ms. Without the fix the last took 6 s, and that median was 2.8 s. After all five relays had been refused for 45 s, the last
 subscription resumed in 2 s, against 11 s beside relays without that answer. One run each.
 
 A failed request may also mean a `connect-src` policy, a proxy that passes only upgrades, or a relay of the second release. So the page tests the request once after a

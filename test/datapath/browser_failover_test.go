@@ -197,6 +197,11 @@ func (p *browserPage) waitForDeliveryFrom(expected *testRelay) {
 	p.ledger.WaitUntil("the relay delivers", func() bool { return p.exchangeBatches(1).RelayID == expected.id })
 }
 
+func TestBrowserLiveBackupYieldsToAFailover(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, fullRelayOptions))
+	p.requireFailoverBesideLiveBackup(p.startReading(browserOptions{"liveBackup": true}))
+}
+
 func TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange(t *testing.T) {
 	p := openBrowserPage(startNetwork(t, longEpochOptions))
 	p.publishToAllRelays(1, 8)

@@ -2,12 +2,18 @@ package datapath_test
 
 import (
 	"context"
+	"net"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -97,6 +103,60 @@ func TestLiveBackupCarriesSecondCopy(t *testing.T) {
 	repairedCount := subscription.GetStats().RepairedMessages
 	n.exchangeMessages(subscription, 50)
 	require.Equal(t, repairedCount, subscription.GetStats().RepairedMessages)
+}
+
+var fullRelayOptions = networkOptions{epochLength: 10 * time.Minute, relayCount: 2, relayLimits: relay.Limits{MaxConnections: 1}}
+
+// subscribeWithoutPrimary refuses each dial of primary. If the issuer chooses another, it returns nil, and holds that ticket
+// without a connection until the test ends.
+func (n *testNetwork) subscribeWithoutPrimary(request subscriber.Request, primary *testRelay) *subscriber.Subscription {
+	var firstAddress atomic.Value
+	client := subscriber.NewClient(subscriber.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == n.issuers[0].address || address == n.issuers[1].address {
+			return transport.NewDialer().DialContext(ctx, network, address)
+		}
+		if firstAddress.CompareAndSwap(nil, address); firstAddress.Load() != primary.listenerConfig.Address || address == primary.listenerConfig.Address {
+			return nil, net.ErrClosed
+		}
+		return transport.NewDialer().DialContext(ctx, network, address)
+	}})
+	n.t.Cleanup(client.Close)
+	var subscription *subscriber.Subscription
+	var attempt errgroup.Group
+	ctx := n.ledger.NewContext()
+	attempt.Go(func() (err error) {
+		subscription, err = client.Subscribe(ctx, request)
+		return err
+	})
+	n.ledger.WaitUntil("the primary is dialed", func() bool { return firstAddress.Load() != nil })
+	if firstAddress.Load() != primary.listenerConfig.Address {
+		return nil
+	}
+	require.NoError(n.t, attempt.Wait())
+	n.t.Cleanup(subscription.Close)
+	return subscription
+}
+
+// requireFailoverBesideLiveBackup expects that one subscription with a live backup fills both relays.
+func (n *testNetwork) requireFailoverBesideLiveBackup(primary *testRelay) {
+	for _, filled := range n.relays {
+		n.ledger.WaitUntil("the relay is full", func() bool { return filled.server.GetStatistics().SubscriptionCount == 1 })
+	}
+	var subscription *subscriber.Subscription
+	for index := 0; subscription == nil; index++ {
+		require.Less(n.t, index, 64, "no account has relay %d as its primary", primary.id)
+		request := n.newRequest()
+		request.Token = n.newToken(issuer.Claims{Subject: strconv.Itoa(index)})
+		subscription = n.subscribeWithoutPrimary(request, primary)
+	}
+	n.exchangeMessages(subscription, 10)
+}
+
+func TestLiveBackupYieldsToAFailover(t *testing.T) {
+	n := startNetwork(t, fullRelayOptions)
+	request := n.newRequest()
+	request.LiveBackup = true
+	n.requireFailoverBesideLiveBackup(n.relays[n.subscribeWith(request).GetStats().PrimaryRelay])
 }
 
 func TestOutageOfSubscriberCostsNoMessageAndAccusesNobody(t *testing.T) {

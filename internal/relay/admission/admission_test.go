@@ -115,3 +115,18 @@ func TestTrafficIsShedFromTheFloodedStream(t *testing.T) {
 	require.True(t, capacity.ReserveBandwidth(fast))
 	require.False(t, capacity.ReserveBandwidth(fast))
 }
+
+func TestRedundantFeedYieldsItsBandwidth(t *testing.T) {
+	capacity, byteRates := admission.NewCapacity[string](), map[protocol.StreamID]float64{0: 100}
+	backup, redundant := admission.Request{Priority: admission.Backup}, admission.Request{Priority: admission.Redundant}
+	capacity.Admit("primary", admission.Request{Priority: admission.Primary}, 100)
+	capacity.Admit("first", backup, 100)
+	capacity.Admit("shed", backup, 100)
+	require.Equal(t, []string{"shed"}, capacity.ShedTraffic(byteRates, 200))
+	require.False(t, capacity.ReserveBandwidth(backup))
+	capacity.Update("first", redundant)
+	require.False(t, capacity.ReserveBandwidth(redundant))
+	require.True(t, capacity.ReserveBandwidth(backup))
+	capacity.Admit("needed", backup, 100)
+	require.Equal(t, []string{"first"}, capacity.ShedTraffic(byteRates, 200))
+}

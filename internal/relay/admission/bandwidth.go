@@ -59,7 +59,8 @@ func (c *Capacity[Subscription]) ReserveBandwidth(request Request) bool {
 		return true
 	}
 	stream := sponsor.streams[request.Stream]
-	if request.Priority < stream.minPriority && stream.byteRate > c.freeByteRate {
+	mayDisplace := request.Priority >= stream.minPriority || request.Priority > Redundant && stream.hasPriority(Redundant)
+	if !mayDisplace && stream.byteRate > c.freeByteRate {
 		return false
 	}
 	c.freeByteRate -= stream.byteRate

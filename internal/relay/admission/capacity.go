@@ -11,9 +11,11 @@ import (
 // Priority orders subscriptions for displacement, lowest first.
 type Priority uint8
 
-// A reserve subscription has stopped renewing its ticket, so its issuer no longer counts it against the capacity.
+// A reserve subscription has stopped renewing its ticket, so its issuer no longer counts it against the capacity. A
+// redundant one has the stream from another relay too.
 const (
-	ReserveBackup Priority = iota
+	Redundant Priority = iota
+	ReserveBackup
 	ReservePrimary
 	Backup
 	Primary

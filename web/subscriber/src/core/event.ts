@@ -65,6 +65,8 @@ export enum ActionKind {
   /** Closes the record of a primary with loss in an epoch. */
   Claim,
   End,
+  /** Tells a relay whether another feed delivers the stream too. */
+  SetRedundant,
 }
 
 /** The basis of a withholding receipt. */
@@ -84,7 +86,9 @@ export interface DeliverAction {
 }
 
 export type Action =
-  | { kind: ActionKind.Dial | ActionKind.SetMode; relay: RelayId; mode: Mode }
+  | { kind: ActionKind.Dial; relay: RelayId; mode: Mode; isRedundant?: boolean }
+  | { kind: ActionKind.SetMode; relay: RelayId; mode: Mode }
+  | { kind: ActionKind.SetRedundant; relay: RelayId; isRedundant: boolean }
   | { kind: ActionKind.Close | ActionKind.Ping; relay: RelayId }
   | { kind: ActionKind.Repair; relay: RelayId; after: Sequence; until: Sequence }
   | { kind: ActionKind.Report; relay: RelayId; service: Service }

@@ -85,7 +85,7 @@ export class Link {
     /** The start of the wait for a SubscribeAck or Pong. */
     public requestedAt: Time,
     public timing: Timing,
-    private mode: Mode,
+    public mode: Mode,
     private readonly connectTimeout: Duration,
   ) {}
 

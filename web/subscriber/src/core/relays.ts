@@ -12,6 +12,7 @@ import { defaultConnectTimeout, Link } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { startLossRecord } from "./loss.js";
 import { keepOutdatedFeed } from "./outdated_feed.js";
+import { isFeedRedundant, isRedialDue } from "./redundancy.js";
 import { forgetRepairFailures, recordRepairFailure, RepairState } from "./repair.js";
 import { mayExceedLinkLimit, Search } from "./search.js";
 import type { Core } from "./state.js";
@@ -32,6 +33,9 @@ export class RelayState {
   /** Counts consecutive links that failed early. */
   failureCount = 0;
   redialAt = distantPast;
+  /** What the last link has told the relay. It does not tell that again before redundantAt. */
+  isRedundant = false;
+  redundantAt = distantPast;
   /** The last use as a backup. */
   neededAt = distantPast;
   /** The number of recent clean periods. */
@@ -99,7 +103,7 @@ export function setRoute(core: Core, route: Route): void {
 /** Dials relay in mode unless it has a link. Returns false while the relay may not be dialed. */
 export function ensureLink(core: Core, relay: RelayState, mode: Mode, pass = new Search()): relay is LinkedRelay {
   if (!relay.link) {
-    if (!core.pollDeadline(relay.redialAt)) return false;
+    if (!isRedialDue(core, relay, mode)) return false;
     if (relay !== core.primary && !core.end && !mayExceedLinkLimit(core, relay, mode, pass) && !reserveBackupLink(core, mode)) return false;
     dialRelay(core, relay, mode);
   }
@@ -113,7 +117,8 @@ export function dialRelay(core: Core, relay: RelayState, mode: Mode): void {
   const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
   relay.link = new Link(core.now, core.timing, mode, timeout);
   relay.dialedAt = core.now;
-  core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
+  relay.isRedundant = isFeedRedundant(core, relay, mode);
+  core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode, isRedundant: relay.isRedundant });
   relay.neededAt = core.now;
 }
 

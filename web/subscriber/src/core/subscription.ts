@@ -15,6 +15,7 @@ import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
 import { acceptEvent } from "./order.js";
 import { admitLinkEvent } from "./outdated_feed.js";
+import { updateRedundancy } from "./redundancy.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { closeExcessBackups } from "./search.js";
@@ -77,6 +78,7 @@ function reconcileLinks(core: Core): void {
     }
     maintainRepairs(core);
     closeIdleBackups(core);
+    updateRedundancy(core);
     settleLoss(core);
   }
   for (const { link } of core.relays) {

@@ -203,13 +203,15 @@ export class Driver {
     const link = "relay" in action ? this.links.get(action.relay) : undefined;
     switch (action.kind) {
       case ActionKind.Dial:
-        return this.openLink(action.relay, action.mode);
+        return this.openLink(action.relay, action.mode, action.isRedundant);
       case ActionKind.Close:
         this.links.delete(action.relay);
         this.lastTickets.delete(action.relay);
         return link?.close();
       case ActionKind.SetMode:
         return link?.setMode(action.mode);
+      case ActionKind.SetRedundant:
+        return link?.setRedundant(action.isRedundant);
       case ActionKind.Ping:
         return link?.sendPing();
       case ActionKind.Repair:
@@ -234,7 +236,7 @@ export class Driver {
     }
   }
 
-  private openLink(relayId: RelayId, mode: Mode): void {
+  private openLink(relayId: RelayId, mode: Mode, isRedundant = false): void {
     const { grant } = this.keeper.credentials;
     const replaced = this.links.get(relayId);
     replaced?.close();
@@ -244,6 +246,7 @@ export class Driver {
       ticket: this.lastTickets.get(relayId) ?? this.keeper.getTicket(relayId),
       key: this.key,
       mode,
+      isRedundant,
       runFrame: this.highestRun?.frame,
       handleEvent: (event) => this.handleLinkEvent(relayId, link, event),
       answerProbe: async (nonce) =>

@@ -29,6 +29,7 @@ export interface RelayLinkConfig {
   ticket: Ticket;
   key: SubscriberKey;
   mode: Mode;
+  isRedundant: boolean;
   /** A verified frame of the highest run so far. A restarted relay learns from it which publishers are superseded. */
   runFrame: Frame | undefined;
   /** Receives the events in order, and Closed last. The link stops reading while the promise is pending. */
@@ -65,6 +66,10 @@ export class RelayLink {
 
   sendPing(): void {
     this.sendFrame(encodeControl(FrameType.Ping, control.PingSchema, {}));
+  }
+
+  setRedundant(redundant: boolean): void {
+    this.sendFrame(encodeControl(FrameType.Ping, control.PingSchema, { redundant }));
   }
 
   requestRepair(afterSequence: Sequence, untilSequence: Sequence): void {
@@ -126,7 +131,7 @@ export class RelayLink {
     if (binding.length !== bindingSize) throw new Error(`challenge has ${binding.length} bytes, expected ${bindingSize}`);
     const proof = await key.signBytes(encodeProof(grant.stream, relay.nodeKey, binding));
     const headProof = runFrame ? await createHeadProof(runFrame) : new Uint8Array();
-    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, headProof, mode: { start: mode.start, afterSequence: mode.after } });
+    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, headProof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after } });
   }
 
   private async handleFrame(frame: Frame): Promise<LinkEvent[]> {
