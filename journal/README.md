@@ -414,6 +414,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A restore with `--lost-members` during a key change stops the beacon for good](bugs/restore-during-key-change-stalls.md)
 - [After a restore, a publisher confirms the backup's message rate as current](bugs/restore-keeps-outdated-rate.md)
 - [A restore on a node that joined after the backup succeeds, and no ledger starts](bugs/restore-on-newer-member-hangs.md)
+- [A restore pays a relay for the start of a stop that the lost history had recorded](bugs/restore-pays-acknowledged-stop.md)
 - [A repeated `ledger init` outranks the whole ledger in `restore` and `ledger status`](bugs/restore-selects-empty-lineage.md)
 - [`ledger restore` prefers directories marked `forked` to an intact majority](bugs/restore-selects-fork.md)
 - [`ledger restore` prefers rolled-back directories to a newer backup](bugs/restore-selects-rollback.md)

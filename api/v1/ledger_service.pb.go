@@ -4046,15 +4046,17 @@ type RelayUptime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time since its end.
 	UptimeMs int64 `protobuf:"varint,1,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	// Its length; 0 if that is unknown, or if a node has acknowledged it.
+	// Its length; 0 if that is unknown.
 	DowntimeMs int64 `protobuf:"varint,2,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
 	// The times before that stop in which the process ran without an acknowledged keepalive, oldest first. They are
 	// relative to the request, and so negative. A node reads the last 16.
 	EarlierUptimes []*Period `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
 	// The length of the stop that precedes earlier_uptimes; 0 if that is unknown.
 	FirstDowntimeMs int64 `protobuf:"varint,4,opt,name=first_downtime_ms,json=firstDowntimeMs,proto3" json:"first_downtime_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A node has acknowledged that stop. A ledger that was restored from a backup may still lack it.
+	IsAcknowledged bool `protobuf:"varint,5,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayUptime) Reset() {
@@ -4113,6 +4115,13 @@ func (x *RelayUptime) GetFirstDowntimeMs() int64 {
 		return x.FirstDowntimeMs
 	}
 	return 0
+}
+
+func (x *RelayUptime) GetIsAcknowledged() bool {
+	if x != nil {
+		return x.IsAcknowledged
+	}
+	return false
 }
 
 type KeepAliveResponse struct {
@@ -4474,13 +4483,14 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"|\n" +
 	"\x10KeepAliveRequest\x12)\n" +
 	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\x12=\n" +
-	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"\xb7\x01\n" +
+	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"\xe0\x01\n" +
 	"\vRelayUptime\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\x02 \x01(\x03R\n" +
 	"downtimeMs\x12>\n" +
 	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\x12*\n" +
-	"\x11first_downtime_ms\x18\x04 \x01(\x03R\x0ffirstDowntimeMs\"K\n" +
+	"\x11first_downtime_ms\x18\x04 \x01(\x03R\x0ffirstDowntimeMs\x12'\n" +
+	"\x0fis_acknowledged\x18\x05 \x01(\bR\x0eisAcknowledged\"K\n" +
 	"\x11KeepAliveResponse\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale*\xbd\x01\n" +

@@ -1507,6 +1507,7 @@ func (m *RelayUptime) CloneVT() *RelayUptime {
 	r.UptimeMs = m.UptimeMs
 	r.DowntimeMs = m.DowntimeMs
 	r.FirstDowntimeMs = m.FirstDowntimeMs
+	r.IsAcknowledged = m.IsAcknowledged
 	if rhs := m.EarlierUptimes; rhs != nil {
 		tmpContainer := make([]*Period, len(rhs))
 		for k, v := range rhs {
@@ -3674,6 +3675,9 @@ func (this *RelayUptime) EqualVT(that *RelayUptime) bool {
 		}
 	}
 	if this.FirstDowntimeMs != that.FirstDowntimeMs {
+		return false
+	}
+	if this.IsAcknowledged != that.IsAcknowledged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7442,6 +7446,16 @@ func (m *RelayUptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAcknowledged {
+		i--
+		if m.IsAcknowledged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FirstDowntimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDowntimeMs))
 		i--
@@ -8963,6 +8977,9 @@ func (m *RelayUptime) SizeVT() (n int) {
 	}
 	if m.FirstDowntimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstDowntimeMs))
+	}
+	if m.IsAcknowledged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17897,6 +17914,26 @@ func (m *RelayUptime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAcknowledged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAcknowledged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

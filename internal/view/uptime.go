@@ -16,7 +16,7 @@ const heartbeatsPerInterval = 4
 // processStop is a time in which the relay's process was paused or did not exist.
 type processStop struct {
 	endedAt time.Time
-	// duration is 0 if it is unknown or acknowledged.
+	// duration is 0 if it is unknown.
 	duration time.Duration
 }
 
@@ -97,6 +97,7 @@ func (t *uptimeTracker) getUptime() *apiv1.RelayUptime {
 	defer t.mutex.Unlock()
 	t.recordHeartbeatLocked()
 	uptime := &apiv1.RelayUptime{UptimeMs: time.Since(t.stop.endedAt).Milliseconds(), DowntimeMs: t.stop.duration.Milliseconds()}
+	uptime.IsAcknowledged = t.unreported.StartedAt.IsZero()
 	if len(t.unreported.Earlier) > 0 {
 		uptime.FirstDowntimeMs = t.unreported.Earlier[0].PrecedingStop.Milliseconds()
 	}
@@ -112,6 +113,6 @@ func (t *uptimeTracker) acknowledgeStop(stop processStop) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.stop == stop && !t.unreported.StartedAt.IsZero() {
-		t.stop.duration, t.unreported = 0, new(unreportedUptimes)
+		t.unreported = new(unreportedUptimes)
 	}
 }

@@ -35,8 +35,10 @@ func TestUptimeTrackerDatesPausesAndRestarts(t *testing.T) {
 		requireUptime(0, 8000)
 		earlier := tracker.getUptime().EarlierUptimes
 		require.Equal(t, []int64{-39_000, -9000}, []int64{earlier[0].EndMs, earlier[1].StartMs})
+		require.False(t, tracker.getUptime().IsAcknowledged)
 		tracker.acknowledgeStop(tracker.getLastStop())
-		requireUptime(0, 0)
+		require.True(t, tracker.getUptime().IsAcknowledged)
+		requireUptime(0, 8000) // A restore can lose an acknowledged stop.
 
 		runTracker(2500 * time.Millisecond)
 		time.Sleep(time.Minute)

@@ -60,7 +60,8 @@ func (s *service) submitPresence(relayIDs []protocol.RelayID, downtimes []*apiv1
 // convertRelayUptime returns the relay's last stop in the ledger's time, or nil if that cannot affect its pay. While a seal
 // is late, isOverdue can be false after a stop of any length.
 func (s *service) convertRelayUptime(relayID uint32, uptime *apiv1.RelayUptime, isOverdue bool) *apiv1.ReportedDowntime {
-	if uptime == nil || !isOverdue && uptime.DowntimeMs <= 0 && len(uptime.EarlierUptimes) == 0 {
+	hasNewStop := !uptime.GetIsAcknowledged() && (uptime.GetDowntimeMs() > 0 || len(uptime.GetEarlierUptimes()) > 0)
+	if uptime == nil || !isOverdue && !hasNewStop {
 		return nil
 	}
 	sealTimeMs, date := int64(s.ledger.summary.Load().view.Time), s.getReportDate()
