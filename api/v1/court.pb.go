@@ -1612,8 +1612,11 @@ type Case struct {
 	// Rules 3. Most seats of the last jury had no route to an address of the accused, or could not resolve its name. A jury
 	// with PANEL_TASK_CONNECT then also needs a route to its WebSocket URL.
 	FollowsMissingRoute bool `protobuf:"varint,31,opt,name=follows_missing_route,json=followsMissingRoute,proto3" json:"follows_missing_route,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Rules 3. The unpaid seat fees of the earlier cases that this one continues, and after its verdict its own too. Only
+	// flags supported those cases. The treasury owes the fees once a successor has evidence or finds a fault.
+	ContingentSeatFees []*OwedSeatFee `protobuf:"bytes,40,rep,name=contingent_seat_fees,json=contingentSeatFees,proto3" json:"contingent_seat_fees,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -1863,6 +1866,65 @@ func (x *Case) GetFollowsMissingRoute() bool {
 	return false
 }
 
+func (x *Case) GetContingentSeatFees() []*OwedSeatFee {
+	if x != nil {
+		return x.ContingentSeatFees
+	}
+	return nil
+}
+
+type OwedSeatFee struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwedSeatFee) Reset() {
+	*x = OwedSeatFee{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwedSeatFee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwedSeatFee) ProtoMessage() {}
+
+func (x *OwedSeatFee) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwedSeatFee.ProtoReflect.Descriptor instead.
+func (*OwedSeatFee) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OwedSeatFee) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *OwedSeatFee) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // AbsenceEvidence states the absence that the ledger recorded, shared outages excluded.
 type AbsenceEvidence struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1875,7 +1937,7 @@ type AbsenceEvidence struct {
 
 func (x *AbsenceEvidence) Reset() {
 	*x = AbsenceEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1949,7 @@ func (x *AbsenceEvidence) String() string {
 func (*AbsenceEvidence) ProtoMessage() {}
 
 func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1962,7 @@ func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceEvidence.ProtoReflect.Descriptor instead.
 func (*AbsenceEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbsenceEvidence) GetFirstAbsentAtMs() int64 {
@@ -1942,14 +2004,16 @@ type CourtSnapshot struct {
 	// Rules 2 only. Before this round the relays of two releases may be unable to connect, and no downtime is heard.
 	UpgradeEndRound uint64 `protobuf:"varint,10,opt,name=upgrade_end_round,json=upgradeEndRound,proto3" json:"upgrade_end_round,omitempty"`
 	// 0 before rules 3.
-	RulesVersion  uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	RulesVersion uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// Rules 3. What the treasury could not pay yet, in the order of payment.
+	OwedSeatFees  []*OwedSeatFee `protobuf:"bytes,20,rep,name=owed_seat_fees,json=owedSeatFees,proto3" json:"owed_seat_fees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CourtSnapshot) Reset() {
 	*x = CourtSnapshot{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2025,7 @@ func (x *CourtSnapshot) String() string {
 func (*CourtSnapshot) ProtoMessage() {}
 
 func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2038,7 @@ func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtSnapshot.ProtoReflect.Descriptor instead.
 func (*CourtSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CourtSnapshot) GetTimeMs() int64 {
@@ -2054,6 +2118,13 @@ func (x *CourtSnapshot) GetRulesVersion() uint32 {
 	return 0
 }
 
+func (x *CourtSnapshot) GetOwedSeatFees() []*OwedSeatFee {
+	if x != nil {
+		return x.OwedSeatFees
+	}
+	return nil
+}
+
 // CourtRecord is one relay's recent history as a flagger and as an accused.
 type CourtRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2072,7 +2143,7 @@ type CourtRecord struct {
 
 func (x *CourtRecord) Reset() {
 	*x = CourtRecord{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2155,7 @@ func (x *CourtRecord) String() string {
 func (*CourtRecord) ProtoMessage() {}
 
 func (x *CourtRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2168,7 @@ func (x *CourtRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtRecord.ProtoReflect.Descriptor instead.
 func (*CourtRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CourtRecord) GetRelayId() uint32 {
@@ -2161,7 +2232,7 @@ type PanelBudget struct {
 
 func (x *PanelBudget) Reset() {
 	*x = PanelBudget{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[15]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2244,7 @@ func (x *PanelBudget) String() string {
 func (*PanelBudget) ProtoMessage() {}
 
 func (x *PanelBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[15]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2257,7 @@ func (x *PanelBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelBudget.ProtoReflect.Descriptor instead.
 func (*PanelBudget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PanelBudget) GetSpentBillionths() uint64 {
@@ -2235,7 +2306,7 @@ type AuditSpending struct {
 
 func (x *AuditSpending) Reset() {
 	*x = AuditSpending{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[16]
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2318,7 @@ func (x *AuditSpending) String() string {
 func (*AuditSpending) ProtoMessage() {}
 
 func (x *AuditSpending) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[16]
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2331,7 @@ func (x *AuditSpending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSpending.ProtoReflect.Descriptor instead.
 func (*AuditSpending) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditSpending) GetIntervalEndMs() int64 {
@@ -2292,7 +2363,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2375,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2388,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -2365,7 +2436,7 @@ type WithholdPay struct {
 
 func (x *WithholdPay) Reset() {
 	*x = WithholdPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2448,7 @@ func (x *WithholdPay) String() string {
 func (*WithholdPay) ProtoMessage() {}
 
 func (x *WithholdPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2461,7 @@ func (x *WithholdPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdPay.ProtoReflect.Descriptor instead.
 func (*WithholdPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WithholdPay) GetEpoch() uint64 {
@@ -2443,7 +2514,7 @@ type WithholdingClaim struct {
 
 func (x *WithholdingClaim) Reset() {
 	*x = WithholdingClaim{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2526,7 @@ func (x *WithholdingClaim) String() string {
 func (*WithholdingClaim) ProtoMessage() {}
 
 func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2539,7 @@ func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdingClaim.ProtoReflect.Descriptor instead.
 func (*WithholdingClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WithholdingClaim) GetRelayId() uint32 {
@@ -2525,7 +2596,7 @@ type OutagePart struct {
 
 func (x *OutagePart) Reset() {
 	*x = OutagePart{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2608,7 @@ func (x *OutagePart) String() string {
 func (*OutagePart) ProtoMessage() {}
 
 func (x *OutagePart) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2621,7 @@ func (x *OutagePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutagePart.ProtoReflect.Descriptor instead.
 func (*OutagePart) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutagePart) GetOutageMs() uint64 {
@@ -2578,7 +2649,7 @@ type EpochOutage struct {
 
 func (x *EpochOutage) Reset() {
 	*x = EpochOutage{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2661,7 @@ func (x *EpochOutage) String() string {
 func (*EpochOutage) ProtoMessage() {}
 
 func (x *EpochOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2674,7 @@ func (x *EpochOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochOutage.ProtoReflect.Descriptor instead.
 func (*EpochOutage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochOutage) GetEpoch() uint64 {
@@ -2642,7 +2713,7 @@ type PayDeduction struct {
 
 func (x *PayDeduction) Reset() {
 	*x = PayDeduction{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2725,7 @@ func (x *PayDeduction) String() string {
 func (*PayDeduction) ProtoMessage() {}
 
 func (x *PayDeduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2738,7 @@ func (x *PayDeduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDeduction.ProtoReflect.Descriptor instead.
 func (*PayDeduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PayDeduction) GetRelayId() uint32 {
@@ -2746,7 +2817,7 @@ type ReportDeliveryQuality struct {
 
 func (x *ReportDeliveryQuality) Reset() {
 	*x = ReportDeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2829,7 @@ func (x *ReportDeliveryQuality) String() string {
 func (*ReportDeliveryQuality) ProtoMessage() {}
 
 func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2842,7 @@ func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDeliveryQuality.ProtoReflect.Descriptor instead.
 func (*ReportDeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportDeliveryQuality) GetEpoch() uint64 {
@@ -2802,7 +2873,7 @@ type DeliveryQuality struct {
 
 func (x *DeliveryQuality) Reset() {
 	*x = DeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2885,7 @@ func (x *DeliveryQuality) String() string {
 func (*DeliveryQuality) ProtoMessage() {}
 
 func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2898,7 @@ func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryQuality.ProtoReflect.Descriptor instead.
 func (*DeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeliveryQuality) GetRelayId() uint32 {
@@ -2871,7 +2942,7 @@ type CourtEvent struct {
 
 func (x *CourtEvent) Reset() {
 	*x = CourtEvent{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2954,7 @@ func (x *CourtEvent) String() string {
 func (*CourtEvent) ProtoMessage() {}
 
 func (x *CourtEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2967,7 @@ func (x *CourtEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtEvent.ProtoReflect.Descriptor instead.
 func (*CourtEvent) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CourtEvent) GetDeductions() []*PayDeduction {
@@ -2936,7 +3007,7 @@ type RelayPenalties struct {
 
 func (x *RelayPenalties) Reset() {
 	*x = RelayPenalties{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3019,7 @@ func (x *RelayPenalties) String() string {
 func (*RelayPenalties) ProtoMessage() {}
 
 func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3032,7 @@ func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayPenalties.ProtoReflect.Descriptor instead.
 func (*RelayPenalties) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayPenalties) GetDeductions() []*PayDeduction {
@@ -3012,7 +3083,7 @@ type RelayCourtState struct {
 
 func (x *RelayCourtState) Reset() {
 	*x = RelayCourtState{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3095,7 @@ func (x *RelayCourtState) String() string {
 func (*RelayCourtState) ProtoMessage() {}
 
 func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3108,7 @@ func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
 func (*RelayCourtState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayCourtState) GetUnservedEpochCount() uint64 {
@@ -3124,7 +3195,7 @@ type EpochPay struct {
 
 func (x *EpochPay) Reset() {
 	*x = EpochPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3207,7 @@ func (x *EpochPay) String() string {
 func (*EpochPay) ProtoMessage() {}
 
 func (x *EpochPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3220,7 @@ func (x *EpochPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPay.ProtoReflect.Descriptor instead.
 func (*EpochPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EpochPay) GetEpoch() uint64 {
@@ -3229,7 +3300,7 @@ type SponsorPay struct {
 
 func (x *SponsorPay) Reset() {
 	*x = SponsorPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[29]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3312,7 @@ func (x *SponsorPay) String() string {
 func (*SponsorPay) ProtoMessage() {}
 
 func (x *SponsorPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[29]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3325,7 @@ func (x *SponsorPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorPay.ProtoReflect.Descriptor instead.
 func (*SponsorPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SponsorPay) GetSponsorId() uint32 {
@@ -3352,7 +3423,7 @@ type PaySubtotal struct {
 
 func (x *PaySubtotal) Reset() {
 	*x = PaySubtotal{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[30]
+	mi := &file_streamjury_v1_court_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3435,7 @@ func (x *PaySubtotal) String() string {
 func (*PaySubtotal) ProtoMessage() {}
 
 func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[30]
+	mi := &file_streamjury_v1_court_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3448,7 @@ func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaySubtotal.ProtoReflect.Descriptor instead.
 func (*PaySubtotal) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PaySubtotal) GetEpoch() uint64 {
@@ -3503,7 +3574,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xab\v\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xf9\v\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3540,11 +3611,15 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x15needs_connection_test\x18\x1c \x01(\bR\x13needsConnectionTest\x12@\n" +
 	"\rsampling_hint\x18\x1d \x01(\v2\x1b.streamjury.v1.SamplingHintR\fsamplingHint\x12,\n" +
 	"\x12suspected_since_ms\x18\x1e \x01(\x03R\x10suspectedSinceMs\x122\n" +
-	"\x15follows_missing_route\x18\x1f \x01(\bR\x13followsMissingRoute\"\x86\x01\n" +
+	"\x15follows_missing_route\x18\x1f \x01(\bR\x13followsMissingRoute\x12L\n" +
+	"\x14contingent_seat_fees\x18( \x03(\v2\x1a.streamjury.v1.OwedSeatFeeR\x12contingentSeatFees\"@\n" +
+	"\vOwedSeatFee\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x86\x01\n" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +
-	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xfa\x03\n" +
+	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xbc\x04\n" +
 	"\rCourtSnapshot\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\fsealed_round\x18\x02 \x01(\x04R\vsealedRound\x12 \n" +
@@ -3559,7 +3634,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\fpanel_budget\x18\t \x01(\v2\x1a.streamjury.v1.PanelBudgetR\vpanelBudget\x12*\n" +
 	"\x11upgrade_end_round\x18\n" +
 	" \x01(\x04R\x0fupgradeEndRound\x12#\n" +
-	"\rrules_version\x18\v \x01(\rR\frulesVersion\"\x89\x02\n" +
+	"\rrules_version\x18\v \x01(\rR\frulesVersion\x12@\n" +
+	"\x0eowed_seat_fees\x18\x14 \x03(\v2\x1a.streamjury.v1.OwedSeatFeeR\fowedSeatFees\"\x89\x02\n" +
 	"\vCourtRecord\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12#\n" +
 	"\rpenalty_count\x18\x02 \x01(\rR\fpenaltyCount\x12+\n" +
@@ -3737,7 +3813,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -3759,25 +3835,26 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*Flag)(nil),                  // 17: streamjury.v1.Flag
 	(*SentinelEvidence)(nil),      // 18: streamjury.v1.SentinelEvidence
 	(*Case)(nil),                  // 19: streamjury.v1.Case
-	(*AbsenceEvidence)(nil),       // 20: streamjury.v1.AbsenceEvidence
-	(*CourtSnapshot)(nil),         // 21: streamjury.v1.CourtSnapshot
-	(*CourtRecord)(nil),           // 22: streamjury.v1.CourtRecord
-	(*PanelBudget)(nil),           // 23: streamjury.v1.PanelBudget
-	(*AuditSpending)(nil),         // 24: streamjury.v1.AuditSpending
-	(*Membership)(nil),            // 25: streamjury.v1.Membership
-	(*WithholdPay)(nil),           // 26: streamjury.v1.WithholdPay
-	(*WithholdingClaim)(nil),      // 27: streamjury.v1.WithholdingClaim
-	(*OutagePart)(nil),            // 28: streamjury.v1.OutagePart
-	(*EpochOutage)(nil),           // 29: streamjury.v1.EpochOutage
-	(*PayDeduction)(nil),          // 30: streamjury.v1.PayDeduction
-	(*ReportDeliveryQuality)(nil), // 31: streamjury.v1.ReportDeliveryQuality
-	(*DeliveryQuality)(nil),       // 32: streamjury.v1.DeliveryQuality
-	(*CourtEvent)(nil),            // 33: streamjury.v1.CourtEvent
-	(*RelayPenalties)(nil),        // 34: streamjury.v1.RelayPenalties
-	(*RelayCourtState)(nil),       // 35: streamjury.v1.RelayCourtState
-	(*EpochPay)(nil),              // 36: streamjury.v1.EpochPay
-	(*SponsorPay)(nil),            // 37: streamjury.v1.SponsorPay
-	(*PaySubtotal)(nil),           // 38: streamjury.v1.PaySubtotal
+	(*OwedSeatFee)(nil),           // 20: streamjury.v1.OwedSeatFee
+	(*AbsenceEvidence)(nil),       // 21: streamjury.v1.AbsenceEvidence
+	(*CourtSnapshot)(nil),         // 22: streamjury.v1.CourtSnapshot
+	(*CourtRecord)(nil),           // 23: streamjury.v1.CourtRecord
+	(*PanelBudget)(nil),           // 24: streamjury.v1.PanelBudget
+	(*AuditSpending)(nil),         // 25: streamjury.v1.AuditSpending
+	(*Membership)(nil),            // 26: streamjury.v1.Membership
+	(*WithholdPay)(nil),           // 27: streamjury.v1.WithholdPay
+	(*WithholdingClaim)(nil),      // 28: streamjury.v1.WithholdingClaim
+	(*OutagePart)(nil),            // 29: streamjury.v1.OutagePart
+	(*EpochOutage)(nil),           // 30: streamjury.v1.EpochOutage
+	(*PayDeduction)(nil),          // 31: streamjury.v1.PayDeduction
+	(*ReportDeliveryQuality)(nil), // 32: streamjury.v1.ReportDeliveryQuality
+	(*DeliveryQuality)(nil),       // 33: streamjury.v1.DeliveryQuality
+	(*CourtEvent)(nil),            // 34: streamjury.v1.CourtEvent
+	(*RelayPenalties)(nil),        // 35: streamjury.v1.RelayPenalties
+	(*RelayCourtState)(nil),       // 36: streamjury.v1.RelayCourtState
+	(*EpochPay)(nil),              // 37: streamjury.v1.EpochPay
+	(*SponsorPay)(nil),            // 38: streamjury.v1.SponsorPay
+	(*PaySubtotal)(nil),           // 39: streamjury.v1.PaySubtotal
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
@@ -3803,41 +3880,43 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	18, // 20: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
 	15, // 21: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
 	6,  // 22: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
-	20, // 23: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
+	21, // 23: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
 	3,  // 24: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
 	13, // 25: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
 	6,  // 26: streamjury.v1.Case.previous_verdict:type_name -> streamjury.v1.Verdict
 	12, // 27: streamjury.v1.Case.sampling_hint:type_name -> streamjury.v1.SamplingHint
-	19, // 28: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
-	25, // 29: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
-	22, // 30: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
-	24, // 31: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
-	23, // 32: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
-	13, // 33: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
-	7,  // 34: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
-	27, // 35: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
-	28, // 36: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
-	28, // 37: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
-	7,  // 38: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
-	27, // 39: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
-	32, // 40: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
-	30, // 41: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
-	31, // 42: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	30, // 43: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
-	36, // 44: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
-	13, // 45: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
-	13, // 46: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
-	37, // 47: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	30, // 48: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
-	27, // 49: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	27, // 50: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	38, // 51: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	29, // 52: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	20, // 28: streamjury.v1.Case.contingent_seat_fees:type_name -> streamjury.v1.OwedSeatFee
+	19, // 29: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
+	26, // 30: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
+	23, // 31: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
+	25, // 32: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
+	24, // 33: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
+	20, // 34: streamjury.v1.CourtSnapshot.owed_seat_fees:type_name -> streamjury.v1.OwedSeatFee
+	13, // 35: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
+	7,  // 36: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
+	28, // 37: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
+	29, // 38: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
+	29, // 39: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
+	7,  // 40: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	28, // 41: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	33, // 42: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	31, // 43: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	32, // 44: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	31, // 45: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	37, // 46: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
+	13, // 47: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
+	13, // 48: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
+	38, // 49: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	31, // 50: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
+	28, // 51: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	28, // 52: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	39, // 53: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	30, // 54: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -3851,7 +3930,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -355,6 +355,13 @@ func (m *Case) CloneVT() *Case {
 		}
 		r.PriorDowntime = tmpContainer
 	}
+	if rhs := m.ContingentSeatFees; rhs != nil {
+		tmpContainer := make([]*OwedSeatFee, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ContingentSeatFees = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -363,6 +370,24 @@ func (m *Case) CloneVT() *Case {
 }
 
 func (m *Case) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OwedSeatFee) CloneVT() *OwedSeatFee {
+	if m == nil {
+		return (*OwedSeatFee)(nil)
+	}
+	r := new(OwedSeatFee)
+	r.RelayId = m.RelayId
+	r.Amount = m.Amount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OwedSeatFee) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -424,6 +449,13 @@ func (m *CourtSnapshot) CloneVT() *CourtSnapshot {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Spending = tmpContainer
+	}
+	if rhs := m.OwedSeatFees; rhs != nil {
+		tmpContainer := make([]*OwedSeatFee, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OwedSeatFees = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1492,11 +1524,50 @@ func (this *Case) EqualVT(that *Case) bool {
 	if this.FollowsMissingRoute != that.FollowsMissingRoute {
 		return false
 	}
+	if len(this.ContingentSeatFees) != len(that.ContingentSeatFees) {
+		return false
+	}
+	for i, vx := range this.ContingentSeatFees {
+		vy := that.ContingentSeatFees[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OwedSeatFee{}
+			}
+			if q == nil {
+				q = &OwedSeatFee{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Case) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Case)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OwedSeatFee) EqualVT(that *OwedSeatFee) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RelayId != that.RelayId {
+		return false
+	}
+	if this.Amount != that.Amount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OwedSeatFee) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OwedSeatFee)
 	if !ok {
 		return false
 	}
@@ -1621,6 +1692,23 @@ func (this *CourtSnapshot) EqualVT(that *CourtSnapshot) bool {
 	}
 	if this.RulesVersion != that.RulesVersion {
 		return false
+	}
+	if len(this.OwedSeatFees) != len(that.OwedSeatFees) {
+		return false
+	}
+	for i, vx := range this.OwedSeatFees {
+		vy := that.OwedSeatFees[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OwedSeatFee{}
+			}
+			if q == nil {
+				q = &OwedSeatFee{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3318,6 +3406,20 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ContingentSeatFees) > 0 {
+		for iNdEx := len(m.ContingentSeatFees) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ContingentSeatFees[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.FollowsMissingRoute {
 		i--
 		if m.FollowsMissingRoute {
@@ -3571,6 +3673,49 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *OwedSeatFee) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OwedSeatFee) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OwedSeatFee) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Amount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Amount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *AbsenceEvidence) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3648,6 +3793,20 @@ func (m *CourtSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OwedSeatFees) > 0 {
+		for iNdEx := len(m.OwedSeatFees) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OwedSeatFees[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.RulesVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesVersion))
@@ -5440,6 +5599,28 @@ func (m *Case) SizeVT() (n int) {
 	if m.FollowsMissingRoute {
 		n += 3
 	}
+	if len(m.ContingentSeatFees) > 0 {
+		for _, e := range m.ContingentSeatFees {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OwedSeatFee) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RelayId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
+	}
+	if m.Amount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5514,6 +5695,12 @@ func (m *CourtSnapshot) SizeVT() (n int) {
 	}
 	if m.RulesVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesVersion))
+	}
+	if len(m.OwedSeatFees) > 0 {
+		for _, e := range m.OwedSeatFees {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9051,6 +9238,129 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsMissingRoute = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContingentSeatFees", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContingentSeatFees = append(m.ContingentSeatFees, &OwedSeatFee{})
+			if err := m.ContingentSeatFees[len(m.ContingentSeatFees)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OwedSeatFee) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OwedSeatFee: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OwedSeatFee: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
+			}
+			m.RelayId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Amount", wireType)
+			}
+			m.Amount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Amount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9496,6 +9806,40 @@ func (m *CourtSnapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedSeatFees", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwedSeatFees = append(m.OwedSeatFees, &OwedSeatFee{})
+			if err := m.OwedSeatFees[len(m.OwedSeatFees)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

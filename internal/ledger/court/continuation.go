@@ -157,6 +157,7 @@ func (c *rules2) continueCase(closed *apiv1.Case, isConfirmed bool) {
 	c.amendCase(protocol.RelayID(closed.AccusedId), closed.Charge, func(next *apiv1.Case) {
 		next.PreviousCaseId, next.PreviousVerdict, next.SentinelEvidence = closed.Id, closed.Verdict, unheard
 		next.NeedsConnectionTest, next.SamplingHint = closed.NeedsConnectionTest, hint
+		next.ContingentSeatFees = addOwedFees(nil, closed.ContingentSeatFees...)
 		next.FollowsMissingRoute = c.getRouteFinding(closed) != nil || closed.FollowsMissingRoute && closed.Verdict == apiv1.Verdict_VERDICT_EXPIRED
 		if next.IsConfirmed = isConfirmed; isConfirmed {
 			next.NextPanelKind = apiv1.PanelKind_PANEL_KIND_FIRST_JURY

@@ -33,6 +33,7 @@ type Court struct {
 	sealedRound protocol.Round
 	lastCaseID  protocol.CaseID
 	treasury    protocol.Amount
+	owedFees    []*apiv1.OwedSeatFee
 
 	cases         map[protocol.CaseID]*apiv1.Case
 	caseByAccused map[protocol.RelayID]*apiv1.Case

@@ -38,10 +38,14 @@ func (c *Court) settleCase(closed *apiv1.Case) {
 		c.collectBond(closed)
 	}
 	// A case that rests on flags alone, which colluders can file at will, may not spend the income of other cases.
-	if hasEvidence(closed) || IsEjection(closed.Verdict) || GetCurrentPanel(closed).GetDowntime() != nil || isDowntime(closed.PreviousVerdict) {
+	maySpendTreasury := hasEvidence(closed) || IsEjection(closed.Verdict) || GetCurrentPanel(closed).GetDowntime() != nil || isDowntime(closed.PreviousVerdict)
+	if maySpendTreasury {
 		income = c.treasury
 	}
-	c.payJurors(closed, income)
+	if unpaid := c.payJurors(closed, income); c.rulesVersion >= 3 {
+		c.recordOwedFees(closed, unpaid, maySpendTreasury)
+		c.payOwedFees(closed)
+	}
 }
 
 func (c *Court) releaseFlag(flag *apiv1.Flag) {
@@ -90,7 +94,7 @@ func (c *Court) collectBond(closed *apiv1.Case) {
 }
 
 // payJurors pays an equal fee, at most funds in all, for each seat whose vote has a finding and commits to samples.
-func (c *Court) payJurors(closed *apiv1.Case, funds protocol.Amount) {
+func (c *Court) payJurors(closed *apiv1.Case, funds protocol.Amount) (unpaid []*apiv1.OwedSeatFee) {
 	var paidVotes []*apiv1.Vote
 	var seatCount protocol.Amount
 	for _, panel := range closed.Panels {
@@ -104,7 +108,9 @@ func (c *Court) payJurors(closed *apiv1.Case, funds protocol.Amount) {
 	for _, vote := range paidVotes {
 		seatFee := min(protocol.Amount(c.parameters.SeatFee), funds/seatCount)
 		c.payRelay(SeatFeePaid, closed, vote.JurorId, seatFee*protocol.Amount(vote.SeatCount))
+		unpaid = append(unpaid, &apiv1.OwedSeatFee{RelayId: vote.JurorId, Amount: (c.parameters.SeatFee - uint64(seatFee)) * uint64(vote.SeatCount)})
 	}
+	return unpaid
 }
 
 // collectMoney cannot overflow the treasury, because the money supply fits in an Amount.

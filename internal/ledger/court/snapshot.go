@@ -19,6 +19,7 @@ func (c *Court) Snapshot() *apiv1.CourtSnapshot {
 		Treasury:     uint64(c.treasury),
 		OpenCases:    c.ListCases(),
 		RulesVersion: c.rulesVersion,
+		OwedSeatFees: c.owedFees,
 	}
 	c.policy.saveState(snapshot)
 	for _, pool := range c.pools {
@@ -34,7 +35,7 @@ func (c *Court) Snapshot() *apiv1.CourtSnapshot {
 func Restore(parameters *apiv1.Parameters, ledger Ledger, snapshot *apiv1.CourtSnapshot) (*Court, error) {
 	snapshot = snapshot.CloneVT()
 	c := New(parameters, ledger)
-	c.rulesVersion = snapshot.GetRulesVersion()
+	c.rulesVersion, c.owedFees = snapshot.GetRulesVersion(), snapshot.GetOwedSeatFees()
 	c.now, c.sealedRound = protocol.Timestamp(snapshot.GetTimeMs()), protocol.Round(snapshot.GetSealedRound())
 	c.lastCaseID, c.treasury = protocol.CaseID(snapshot.GetLastCaseId()), protocol.Amount(snapshot.GetTreasury())
 	for _, membership := range snapshot.GetMemberships() {
