@@ -40,8 +40,11 @@ func (l *recordedLedger) addOutcome(outcome state.Outcome) {
 	l.outcomes = append(l.outcomes, (&apiv1.Outcome{Events: outcome.Events}).CloneVT())
 }
 
-func (l *recordedLedger) GetState() *state.State               { return l.State }
-func (l *recordedLedger) ApplyPresence(ids []protocol.RelayID) { l.addOutcome(l.RecordPresence(ids)) }
+func (l *recordedLedger) GetState() *state.State { return l.State }
+
+func (l *recordedLedger) ApplyPresence(ids []protocol.RelayID, date *apiv1.ReportDate, downtimes []*apiv1.ReportedDowntime) {
+	l.addOutcome(l.RecordDatedPresence(ids, date, downtimes...))
+}
 
 func (l *recordedLedger) ApplyBody(signer identity.PrivateKey, body *apiv1.TransactionBody) {
 	if samples := body.GetCastVote().GetSamples(); samples != nil { // Only a vote with a commitment earns a fee.
@@ -95,6 +98,9 @@ func recordRandomHistory(t *testing.T, seed uint64, version uint32) *recordedLed
 	ledger := &recordedLedger{State: created}
 	workload := statetest.NewWorkload(ledger, seed)
 	workload.AddRules2Steps()
+	if version >= 3 {
+		workload.AddRules3Steps()
+	}
 	workload.Populate()
 	for round := range 900 {
 		if round == 400 {

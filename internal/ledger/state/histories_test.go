@@ -69,10 +69,12 @@ type replicatedLedger struct {
 	replica *state.State
 	// statement follows the movements. It is nil under rules 1.
 	statement holdings
+	// unpaidMs is each relay's sum over all settlements.
+	unpaidMs map[uint32]int64
 }
 
 func newReplicatedLedger(t *testing.T, version uint32) *replicatedLedger {
-	l := &replicatedLedger{replica: newWorkloadState(t, version)}
+	l := &replicatedLedger{replica: newWorkloadState(t, version), unpaidMs: map[uint32]int64{}}
 	l.callbackLedger = callbackLedger{t: t, current: newWorkloadState(t, version), apply: l.applyEntry}
 	return l
 }
@@ -81,6 +83,7 @@ func (l *replicatedLedger) applyEntry(entry func(*state.State) state.Outcome) {
 	previousRound := l.current.GetSealedRound()
 	outcome := entry(l.current)
 	require.Equal(l.t, encodeOutcome(l.current, outcome), encodeOutcome(l.replica, entry(l.replica)))
+	l.checkUnpaidTime(outcome.Events)
 	if l.statement != nil {
 		l.statement.applyMovements(outcome.Events)
 	}
@@ -100,6 +103,20 @@ func (l *replicatedLedger) applyEntry(entry func(*state.State) state.Outcome) {
 	require.NoError(l.t, err)
 }
 
+// checkUnpaidTime requires that no time is listed as unpaid, or reclaimed, twice.
+func (l *replicatedLedger) checkUnpaidTime(events []*apiv1.Event) {
+	epochMs := l.current.GetParameters().EpochMs
+	for _, event := range events {
+		for _, payment := range event.GetEpochSettled().GetPayments() {
+			l.unpaidMs[payment.RelayId] += payment.UnpaidMs + payment.CarriedUnpaidMs
+			sumMs := l.unpaidMs[payment.RelayId]
+			require.GreaterOrEqual(l.t, min(sumMs, payment.UnpaidMs, payment.UndecidedMs), int64(0), "%v", payment)
+			require.LessOrEqual(l.t, payment.UnpaidMs+payment.UndecidedMs, epochMs, "%v", payment)
+			require.LessOrEqual(l.t, sumMs, int64(event.GetEpochSettled().Epoch)*epochMs, "%v", payment)
+		}
+	}
+}
+
 // The histories start under each version of the rules, and activate the later ones on the way.
 func TestRandomHistoriesRestoreAndReconcile(t *testing.T) {
 	for seed := range uint64(*historyCount) {
@@ -108,6 +125,7 @@ func TestRandomHistoriesRestoreAndReconcile(t *testing.T) {
 			ledger := newReplicatedLedger(t, uint32(1+seed%state.MaxRulesVersion))
 			workload := statetest.NewWorkload(ledger, seed)
 			workload.AddRules2Steps()
+			workload.AddRules3Steps()
 			workload.Populate()
 			for round := range uint64(900) {
 				switch round {

@@ -32,8 +32,10 @@ func (l *callbackLedger) ApplyBody(signer identity.PrivateKey, body *apiv1.Trans
 	l.apply(func(applied *state.State) state.Outcome { return applied.ApplyTransaction(signer.Public(), body) })
 }
 
-func (l *callbackLedger) ApplyPresence(relayIDs []protocol.RelayID) {
-	l.apply(func(applied *state.State) state.Outcome { return applied.RecordPresence(relayIDs) })
+func (l *callbackLedger) ApplyPresence(relayIDs []protocol.RelayID, date *apiv1.ReportDate, downtimes []*apiv1.ReportedDowntime) {
+	l.apply(func(applied *state.State) state.Outcome {
+		return applied.RecordDatedPresence(relayIDs, date, downtimes...)
+	})
 }
 
 func (l *callbackLedger) ApplyReveal() {

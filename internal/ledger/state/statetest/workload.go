@@ -27,7 +27,7 @@ type Ledger interface {
 	ApplySeal(now protocol.Timestamp, isNewLeader bool)
 	// ApplyReveal reveals the oldest sealed round.
 	ApplyReveal()
-	ApplyPresence(relayIDs []protocol.RelayID)
+	ApplyPresence(relayIDs []protocol.RelayID, date *apiv1.ReportDate, downtimes []*apiv1.ReportedDowntime)
 }
 
 // Workload generates a random history of valid and invalid transactions, cases, absences and ledger outages.
@@ -40,6 +40,8 @@ type Workload struct {
 	keys         map[identity.PublicKey]identity.PrivateKey
 	silentUntil  map[protocol.RelayID]protocol.Round
 	requestCount uint64
+	// usesRules3Fields is false for the histories whose digests an earlier release computed.
+	usesRules3Fields bool
 }
 
 // NewWorkload returns a workload whose history depends only on seed and on the ledger's rules.
@@ -90,7 +92,8 @@ func (w *Workload) RunRound() {
 			heardIDs = append(heardIDs, id)
 		}
 	}
-	w.ledger.ApplyPresence(heardIDs)
+	date, downtimes := w.pickPresenceDates(heardIDs)
+	w.ledger.ApplyPresence(heardIDs, date, downtimes)
 }
 
 func (w *Workload) isOneIn(count int) bool { return w.random.IntN(count) == 0 }
@@ -158,16 +161,16 @@ func (w *Workload) submitAction(signerKey []byte, action transaction.Action) {
 // of the schema may use.
 func (w *Workload) damageMessage(message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
-	var version2Fields []protoreflect.FieldDescriptor // A later field must not change a seed's history.
+	var usedFields []protoreflect.FieldDescriptor // A later field must not change a seed's history.
 	for index := range fields.Len() {
-		if !transaction.IsVersion3Field(fields.Get(index)) {
-			version2Fields = append(version2Fields, fields.Get(index))
+		if w.usesRules3Fields || !transaction.IsVersion3Field(fields.Get(index)) {
+			usedFields = append(usedFields, fields.Get(index))
 		}
 	}
-	field := version2Fields[w.random.IntN(len(version2Fields))]
+	field := usedFields[w.random.IntN(len(usedFields))]
 	switch {
 	case w.isOneIn(3):
-		number := version2Fields[len(version2Fields)-1].Number() + 1
+		number := usedFields[len(usedFields)-1].Number() + 1
 		for fields.ByNumber(number) != nil {
 			number++
 		}
@@ -308,6 +311,9 @@ func (w *Workload) newSamples() *apiv1.SampleSummary {
 	samples := &apiv1.SampleSummary{SampleCount: 100, MissCount: w.random.Uint32N(20), MessageCount: w.random.Uint32N(600)}
 	if w.ledger.GetState().GetRulesVersion() >= 2 {
 		w.addRules2Evidence(samples)
+	}
+	if w.usesRules3Fields { // Only a vote with a commitment earns a fee.
+		samples.Commitment = make([]byte, len(protocol.Hash{}))
 	}
 	return samples
 }
