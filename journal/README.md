@@ -143,6 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
+- [A member that never starts keeps later ones out of the beacon, so a minority's crash stops it](bugs/unstarted-member-costs-fault-tolerance.md)
 
 ### Not reproduced
 
