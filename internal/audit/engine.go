@@ -203,7 +203,7 @@ func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
 
 func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, samplesPerS float64) {
 	audited, stream := due.suspect, planned.order.Stream
-	reservation := audited.budget.getShare(planned.order.window.estimateCost())
+	reservation := audited.budget.getShare(due.getReservedCost(planned.order.window))
 	if planned.ticket.Credential == nil || reservation > audited.budget.refill(now) || !audited.hasStream(stream) {
 		return
 	}
@@ -225,7 +225,9 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
 	audited.budget.spendShare(now, audited.budget.getShare(sample.cost)-sample.reservation)
-	audited.recordSampleCost(sample)
+	if audited.recordSampleCost(sample); e.sponsor != 0 {
+		sample.sampler.overrun.addSample(sample, audited.budget.capacity.messages)
+	}
 	audited.recordBatchSize(sample, e.config.EpochLength)
 	if audited.runningCount--; !e.isAudited(audited) {
 		return

@@ -23,6 +23,8 @@ type focus struct {
 	// silentCount of them got no frame at all. longestSilence is the longest time for which one lacked a control's frame.
 	silentCount    int
 	longestSilence time.Duration
+	// isLatestSilent is true if the last fresh sample got no frame at all. On a stream with a reported rate of 0 that is no loss.
+	isLatestSilent bool
 	// lateCount is the number of samples with a late frame, whether or not a control confirmed it.
 	lateCount int
 }
@@ -30,6 +32,9 @@ type focus struct {
 func (f *focus) addSample(sample *Sample) {
 	if sample.pairing.hasLateFrame {
 		f.lateCount++
+	}
+	if sample.sampler.index == freshSampler {
+		f.isLatestSilent = sample.isSilent
 	}
 	if sample.getDowntimeLoss() == 0 {
 		return
@@ -112,4 +117,9 @@ func (s *suspect) adaptSamplers(epochLength time.Duration) {
 func (s *suspect) showsOnlySilence() bool {
 	return s.focus.silentCount > 0 && s.focus.totalCount == int(s.countFailed()) &&
 		!slices.ContainsFunc(s.samplers[freshSampler].history, func(observed availability) bool { return !observed.deliveredAt.IsZero() })
+}
+
+// isTotallySilent is showsOnlySilence for a relay that has failed a fresh sample, and has accepted most of those it failed.
+func (s *suspect) isTotallySilent() bool {
+	return 2*s.focus.silentCount > s.focus.failedCount && len(s.samplers[freshSampler].history) > 0 && s.showsOnlySilence()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
@@ -70,6 +71,8 @@ func (j *Juror) recordWatch(now time.Time, held *seat, sample *Sample) {
 	}
 	found.firstAt, found.lastAt = subscribercore.GetEarliest(found.firstAt, sample.windowStart), now
 	if watched.pendingCount--; watched.pendingCount == 0 {
-		j.submitBallot(held, apiv1.Finding_FINDING_UNAVAILABLE, held.summarizeSamples(now, proof{class: classPath, downtime: *found}))
+		summary := held.summarizeSamples(now, proof{class: classPath, downtime: *found})
+		summary.Hint = court.NewSilenceHint() // A ballot on failed handshakes has none.
+		j.submitBallot(held, apiv1.Finding_FINDING_UNAVAILABLE, summary)
 	}
 }

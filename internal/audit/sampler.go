@@ -108,6 +108,8 @@ type sampler struct {
 	meanCost          cost
 	// meanMessages is the mean content of a window.
 	meanMessages float64
+	// overrun is measured only by a sentinel, whose samples of all relays share one budget.
+	overrun costOverrun
 
 	// waitingCount openings wait for a ticket, the last of them drawn at waitingRate. omittedCount got none.
 	waitingCount, omittedCount int

@@ -30,6 +30,13 @@ const (
 
 // getRate returns a sampler's rate in the policy's unit.
 func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (rate float64) {
+	if s.policy.baseRate == 0 && (s.isTotallySilent() || s.focus.isLatestSilent && s.countFailed() == 0) {
+		// Every sample fails, and only a jury can eject for that. More of them would take the other relays' budget.
+		if index != freshSampler {
+			return 0
+		}
+		return failuresPerEpoch * s.budget.getShare(s.samplers[index].meanCost) * s.budget.capacity.frames
+	}
 	switch {
 	case s.policy.baseRate == 0:
 		rate = s.getScoreRate(now, index, epochLength)

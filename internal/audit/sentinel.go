@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 )
@@ -108,7 +109,9 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 		if found.class == classPath && audited.lacksRoute {
 			summary.Downtime = found.getRoutedPeriod(s.config.EpochLength)
 		}
-		if summary.GetHint().GetIsAged() && !isRepeat {
+		if found.class == classPath && audited.isTotallySilent() {
+			summary.Hint = court.NewSilenceHint()
+		} else if summary.GetHint().GetIsAged() && !isRepeat {
 			summary.Hint.SparesBackups = false // Few samples aged that way, and it costs the first jury far less.
 		}
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{

@@ -10,7 +10,8 @@ import (
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
-// sweepShare is the part of the refill that the sweep's samples would cost on slow streams. The surplus bounds the rest.
+// sweepShare is the part of the refill that the sweep's samples would cost on slow streams, where the whole refill could not
+// pay for a sweep that is fast enough for P3. The surplus bounds the rest.
 const sweepShare = 0.125
 
 // sweep samples the sentinel's relays in turn, up to once in each period of the evidence. It finds a relay that fails
@@ -36,7 +37,10 @@ func (s *Sentinel) advanceSweep(now time.Time) {
 		audited.needsSample = true
 		s.scheduleSuspect(now, audited)
 	}
-	perWindow := min(float64(periodsPerEpoch*rules.WindowEpochs*len(s.positions)), sweepShare*s.budget.capacity.frames/budgetedSampleMessages)
+	perWindow := float64(periodsPerEpoch * rules.WindowEpochs * len(s.positions))
+	if affordableCount := s.budget.capacity.frames / budgetedSampleMessages; affordableCount < perWindow {
+		perWindow = sweepShare * affordableCount
+	}
 	if s.sweep.dueAt = (time.Time{}); perWindow >= 1 {
 		s.sweep.dueAt = now.Add(scaleDuration(s.budget.window, 1/perWindow))
 	}

@@ -150,7 +150,7 @@ func containsStream(streams []*apiv1.AuditStream, stream *apiv1.AuditStream) boo
 
 // isCleared reports whether the audit may end: every test has expired, or nothing is sampled and no sample has failed.
 func (s *suspect) isCleared(now time.Time, epochLength time.Duration) bool {
-	isIdle := s.samplers[freshSampler].samplesPerS+s.policy.baseRate == 0 && s.countFailed() == 0
+	isIdle := s.samplers[freshSampler].samplesPerS+s.policy.baseRate == 0 && s.runningCount+len(s.unverified) == 0 && s.countFailed() == 0
 	elapsed := now.Sub(s.suspectedAt)
 	return s.stalledAt.IsZero() && (elapsed > rules.WindowEpochs*epochLength || isIdle && elapsed > s.allowances.periodLength)
 }

@@ -216,6 +216,12 @@ func (c *Court) getUnreachableTimeMs(panel *apiv1.Panel) int64 {
 	return timesMs[len(timesMs)-c.getMajority()]
 }
 
+// overlapsSharedOutage includes the epoch before the case, in which its evidence may have been gathered.
+func (c *Court) overlapsSharedOutage(openCase *apiv1.Case) bool {
+	outageTime := c.ledger.GetLastSharedOutageTime(protocol.RelayID(openCase.AccusedId))
+	return outageTime != 0 && outageTime >= protocol.Timestamp(openCase.OpenedAtMs).Add(-c.epochLength)
+}
+
 // showsSharedOutage reports whether a majority found the accused down, and over half of those seats could not reach many
 // of their control relays either. Under rules 1 no ballot has these fields.
 func (c *Court) showsSharedOutage(panel *apiv1.Panel, tally Tally) bool {

@@ -44,9 +44,11 @@ func AllegesSilence(hint *apiv1.SamplingHint) bool {
 	return hint.GetIsMostlyDown() && hint.GetSparesBackups() && !hint.GetIsAged()
 }
 
-// needsSilenceWatch reports whether the bucket is too small for the ordinary first jury on a silent relay.
+// needsSilenceWatch reports whether the bucket is too small for the ordinary first jury on a silent relay, or a
+// shared outage would excuse what that jury can prove.
 func (c *rules2) needsSilenceWatch(waiting *apiv1.Case) bool {
-	return c.ledger.GetRulesVersion() >= 3 && AllegesSilence(waiting.SamplingHint) && !slices.ContainsFunc(waiting.Panels, isUnblockedJury) && c.isTooSmallToSampleSilence()
+	return c.ledger.GetRulesVersion() >= 3 && AllegesSilence(waiting.SamplingHint) && !slices.ContainsFunc(waiting.Panels, isUnblockedJury) &&
+		(c.isTooSmallToSampleSilence() || c.overlapsSharedOutage(waiting))
 }
 
 func (c *rules2) isTooSmallToSampleSilence() bool {
@@ -59,4 +61,18 @@ func WatchesSilence(record *apiv1.Case) bool {
 	panel := GetCurrentPanel(record)
 	return isJury(panel) && panel.Task == taskSample && AllegesSilence(record.SamplingHint) && panel.SeatMessageBudget < rules.OutageSeatMessages/2 &&
 		!slices.ContainsFunc(record.Panels[:len(record.Panels)-1], isUnblockedJury)
+}
+
+// countSilenceSeats returns the ejecting seats of the current panel whose watches all failed, or 0 before rules 3. No shared
+// outage excuses that: the accused answered each watch at both ends, and a relay without a source of frames declares a stall.
+func countSilenceSeats(record *apiv1.Case) (seatCount int) {
+	if record.RulesVersion < 3 || !WatchesSilence(record) {
+		return 0
+	}
+	for _, vote := range GetCurrentPanel(record).Votes {
+		if vote.ExceedsExcusedDowntime && AllegesSilence(vote.Ballot.Samples.GetHint()) {
+			seatCount += int(vote.SeatCount)
+		}
+	}
+	return seatCount
 }

@@ -53,11 +53,7 @@ func hasGainedBacking(openCase *apiv1.Case) bool {
 }
 
 func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) {
-	// The evidence of unavailability can be older than the case by the time that it took to gather.
-	if outageTime := c.ledger.GetLastSharedOutageTime(protocol.RelayID(openCase.AccusedId)); outageTime != 0 &&
-		outageTime >= protocol.Timestamp(openCase.OpenedAtMs).Add(-c.epochLength) {
-		openCase.SharedOutage = true
-	}
+	openCase.SharedOutage = openCase.SharedOutage || c.overlapsSharedOutage(openCase)
 	// Colluders that vote first are over half of a bare majority too often, so this waits for more seats.
 	if tally.Pending == 0 || tally.countDowntime() >= int(c.parameters.SupermajoritySeats) || panel.Kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY {
 		openCase.SharedOutage = openCase.SharedOutage || c.showsSharedOutage(panel, tally)
@@ -68,6 +64,9 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 		requiredSeats = majority
 	}
 	ejectingSeats := tally.CountEjecting(openCase.SharedOutage)
+	if openCase.SharedOutage {
+		ejectingSeats += countSilenceSeats(openCase)
+	}
 	isSlashUndecided := tally.ObservedLoss < majority && tally.ObservedLoss+tally.Pending >= majority
 	switch {
 	case ejectingSeats >= requiredSeats && !isSlashUndecided:
