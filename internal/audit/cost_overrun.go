@@ -17,7 +17,9 @@ func (o *costOverrun) addSample(sample *Sample, capacityMessages float64) {
 }
 
 // getFactor is at least 1, because a burst may follow any number of cheap samples.
-func (o *costOverrun) getFactor() float64 { return max(1, o.chargedMessages/max(1, o.estimatedMessages)) }
+func (o *costOverrun) getFactor() float64 {
+	return max(1, o.chargedMessages/max(1, o.estimatedMessages))
+}
 
 // failureMessages is what a failed sample adds: a ping or a redial, and the controls.
 const failureMessages = (1 + maxControls) * exchangeMessages

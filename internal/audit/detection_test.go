@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
@@ -55,6 +57,15 @@ func TestSmallestSeatEjectsARelayThatForwardsNothing(t *testing.T) {
 		require.LessOrEqual(t, ballot.GetSamples().GetMessageCount(), uint32(leastSeatMessages))
 		require.Less(t, model.now, testEpochLength*3/2)
 	}
+}
+
+func TestSmallestSeatEjectsASilentRelayThatClosesIdleConnections(t *testing.T) {
+	model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true, connectionTimeout: time.Minute}, subscriberCount: 40}}, 1)
+	var err error
+	if ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages)); !isEjecting {
+		err = fmt.Errorf("the seat voted %v", ballot.GetFinding())
+	}
+	expectedfailure.Require(t, "closed-connection-ends-silence-watch", err)
 }
 
 func TestSilenceWatchCountsWhileTheRelayHoldsItsStream(t *testing.T) {

@@ -80,6 +80,8 @@ type modelRelay struct {
 	getUpstreamDelay func(publishedAt time.Duration) time.Duration
 	// isSilent makes it answer requests, and send no frame.
 	isSilent, ignoresPings, ignoresDials bool
+	// connectionTimeout, unless it is 0, is the time after which it closes each connection.
+	connectionTimeout time.Duration
 	// The probabilities that it skips a delivery, sends one after lateDelay, and refuses a subscription.
 	skipRate, lateRate, refusalRate float64
 	lateDelay                       time.Duration
@@ -225,6 +227,9 @@ func (m *sampleModel) acceptFeed(feed *modelFeed, request LinkAction) {
 	if _, isDown := findRange(feed.relay.outages, m.now); isDown || m.isRefused && request.Relay == scriptedTarget {
 		m.closeFeed(feed)
 		return
+	}
+	if feed.relay.connectionTimeout > 0 {
+		m.scheduleFeedEvent(feed, m.now+feed.relay.connectionTimeout, m.closeFeed)
 	}
 	for _, outage := range feed.relay.outages {
 		if outage.start > m.now {

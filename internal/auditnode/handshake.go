@@ -20,13 +20,31 @@ var errUnreachable = errors.New("relay is unreachable")
 
 var errNoRoute = errors.New("this host has no route to the relay")
 
-func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID, needsWebSocketRoute bool) error {
+func (a *auditor) fetchRelay(ctx context.Context, relay protocol.RelayID) (*apiv1.Relay, error) {
 	queryContext, cancelQuery := context.WithTimeout(ctx, requestTimeout)
 	defer cancelQuery()
-	record, err := a.Client.GetRelay(queryContext, relay)
+	return a.Client.GetRelay(queryContext, relay)
+}
+
+func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID, needsWebSocketRoute bool) error {
+	record, err := a.fetchRelay(ctx, relay)
 	if err != nil {
 		return err
 	}
+	return a.dialRelay(ctx, record, needsWebSocketRoute)
+}
+
+// dialControl counts a missing route as errUnreachable while the control awaits a verdict. The ledger counts that relay
+// toward a shared outage only afterwards, and a partition may cut off some relays' name servers too.
+func (a *auditor) dialControl(ctx context.Context, record *apiv1.Relay) error {
+	err := a.dialRelay(ctx, record, false)
+	if errors.Is(err, errNoRoute) && record.GetOpenCaseId() != 0 && record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_ACTIVE {
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	return err
+}
+
+func (a *auditor) dialRelay(ctx context.Context, record *apiv1.Relay, needsWebSocketRoute bool) error {
 	endpoint := &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()}
 	if needsWebSocketRoute {
 		endpoint.WebsocketUrl = record.GetWebsocketUrl()
@@ -100,7 +118,13 @@ func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) a
 	members, results, drawnCount := sampleuv.NewWeighted(weights, nil), make(chan error), 0
 	for index, isDrawn := members.Take(); isDrawn && drawnCount < survey.Count; index, isDrawn = members.Take() {
 		drawnCount++
-		go func() { results <- a.attemptHandshake(ctx, protocol.RelayID(membership.GetRelayIds()[index]), false) }()
+		go func() {
+			record, err := a.fetchRelay(ctx, protocol.RelayID(membership.GetRelayIds()[index]))
+			if err == nil {
+				err = a.dialControl(ctx, record)
+			}
+			results <- err
+		}()
 	}
 	for range drawnCount {
 		if err := <-results; err == nil {

@@ -2,9 +2,11 @@ package auditnode
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,6 +36,9 @@ type reportForwarder struct {
 	// An address is skipped for retryInterval after its time in failedAt.
 	retryInterval time.Duration
 	failedAt      *lru.Cache[sentinelEndpoint, time.Time]
+	// processID is random. ownAddress is the last address at which a sentinel has reached itself.
+	processID  string
+	ownAddress atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// retryCounts holds, by sponsor ID, the reports that wait for a sentinel.
@@ -48,7 +53,7 @@ type sentinelEndpoint struct {
 
 func newReportForwarder(epochLength time.Duration, callSentinel sentinelCall) *reportForwarder {
 	failedAt, _ := lru.New[sentinelEndpoint, time.Time](maxSentinelCount) // It fails only for a size below 1.
-	return &reportForwarder{callSentinel: callSentinel, retryInterval: traffic.GetTickInterval(epochLength), failedAt: failedAt, retryCounts: map[uint32]int{}}
+	return &reportForwarder{callSentinel: callSentinel, retryInterval: traffic.GetTickInterval(epochLength), failedAt: failedAt, processID: rand.Text(), retryCounts: map[uint32]int{}}
 }
 
 // deliverReport forwards report until a sentinel answers, or its subscriber may report again. It calls handleFailure after
@@ -133,6 +138,8 @@ func (f *reportForwarder) offerReport(ctx context.Context, serviceKey identity.P
 			return true
 		} else if ctx.Err() != nil {
 			return false
+		} else if connect.CodeOf(err) == connect.CodeAlreadyExists {
+			f.ownAddress.Store(&address)
 		}
 		f.failedAt.Add(sentinelEndpoint{serviceKey, address}, time.Now())
 	}
@@ -160,6 +167,9 @@ func (c sentinelClients) callSentinel(ctx context.Context, serviceKey identity.P
 	}
 	a.meter.addMessages(kindForwardedReport, 2)
 	sentinel := apiv1connect.NewSentinelServiceClient(httpClient, "https://"+address, rpc.WithResponseLimit(maxReportRequestSize))
+	if serviceKey == a.Key.Public() {
+		ctx = a.forwarder.newCallContext(ctx)
+	}
 	_, err := sentinel.ForwardReport(ctx, &apiv1.ForwardReportRequest{Report: report})
 	if err != nil {
 		a.Logger.Debug("the sentinel did not take a loss report", "address", address, "error", err)

@@ -51,6 +51,9 @@ func (s *reportService) ForwardReport(ctx context.Context, request *apiv1.Forwar
 	if err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	}
+	if err := s.standby.forwarder.checkCallerProcess(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.acceptReport(ctx, caller, request.GetReport()); err != nil {
 		return nil, err
 	}

@@ -55,8 +55,8 @@ func (s *standby) forwardToActiveShard(ctx context.Context, snapshot *view.Snaps
 		return false
 	}
 	addresses := rankSentinels(services.GetSentinelAddresses(), shardCount, int(relay)%shardCount)
-	if s.index < len(addresses) {
-		rank := slices.Index(addresses, services.GetSentinelAddresses()[s.index])
+	if index := s.findOwnIndex(services.GetSentinelAddresses()); index < len(addresses) {
+		rank := slices.Index(addresses, services.GetSentinelAddresses()[index])
 		if addresses = slices.Delete(addresses, rank, rank+1); s.isLedgerConnected() && s.canDial() {
 			addresses = addresses[:rank]
 		}

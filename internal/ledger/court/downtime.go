@@ -14,10 +14,11 @@ import (
 const maxDowntimePeriods = 16
 
 // ListDownRelays returns the relays, in no particular order, that a jury has just found down or that a sentinel
-// accuses of downtime. They count toward a shared outage like absent ones.
+// accuses of downtime. They count toward a shared outage like absent ones. Under rules 3 an accusation needs a period,
+// which one of a missing route lacks: the sponsor's own resolver or routes may be at fault.
 func (c *Court) ListDownRelays() (relayIDs []protocol.RelayID) {
 	chargesDowntime := func(evidence *apiv1.SentinelEvidence) bool {
-		return evidence.Record.Charge == apiv1.Charge_CHARGE_UNAVAILABLE
+		return evidence.Record.Charge == apiv1.Charge_CHARGE_UNAVAILABLE && (c.rulesVersion < 3 || evidence.Record.Samples.GetDowntime() != nil)
 	}
 	for _, active := range c.activeCases {
 		isRecent := c.now.Sub(protocol.Timestamp(active.OpenedAtMs)) <= c.epochLength

@@ -115,3 +115,19 @@ func TestWatchThatAThirdOfItsSeatsBlocksIsDrawnAgain(t *testing.T) {
 		require.True(t, court.WatchesSilence(f.GetCase(caseID)))
 	}
 }
+
+func TestSharedOutageExcusesNoFailedWatch(t *testing.T) {
+	// A juror that fails to connect gives no hint.
+	for hint, expectedVerdict := range map[*apiv1.SamplingHint]apiv1.Verdict{nil: apiv1.Verdict_VERDICT_UNPAID, court.NewSilenceHint(): apiv1.Verdict_VERDICT_EJECTED} {
+		f := newWatchedFixture(t, 3, 1e8)
+		f.ActivateRules3()
+		f.outageAt = f.now
+		record := newSentinelRecord(100)
+		record.Charge, record.HasPathFaults, record.Samples.Hint = apiv1.Charge_CHARGE_UNAVAILABLE, true, court.NewSilenceHint()
+		caseID, err := f.SubmitSentinelRecord(1, record)
+		require.NoError(t, err)
+		f.advanceRounds(110)
+		f.castDowntime(caseID, court.JurySize, f.getRecentOutage(100*time.Second), func(ballot *apiv1.CastVote) { ballot.Samples.Hint = hint })
+		require.Equal(t, expectedVerdict, f.findCase(caseID).Verdict)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
@@ -56,4 +57,13 @@ func TestSentinelFindsSilentRelaysThatNobodyReports(t *testing.T) {
 		removeLossReports(run)
 		run.Run.EpochS, run.Run.DurationS = 60, 200
 	}))
+}
+
+func TestUnreportedSilenceIsEjectedInShortEpochs(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := uint64(0); seed < maxScenarioSeeds && err == nil; seed++ {
+		err = checkSilentRelays(t, seed, removeLossReports)
+	}
+	expectedfailure.Require(t, "unreported-silence-is-ejected-late", err)
 }
