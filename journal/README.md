@@ -116,6 +116,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Subscriptions between two ticks of an issuer multiply a relay's outage](bugs/brief-subscriptions-multiply-outage.md)
 - [New accounts at an epoch's end multiply another account's claims, so a relay that loses 0.5% loses pay](bugs/changed-billed-weight-multiplies-loss.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
+- [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [Two subscriptions of an account share a primary after one has restarted](bugs/concurrent-subscriptions-share-primary.md)
@@ -143,6 +144,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
+- [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [A member that never starts keeps later ones out of the beacon, so a minority's crash stops it](bugs/unstarted-member-costs-fault-tolerance.md)
 
 ### Not reproduced
@@ -324,6 +326,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [A sponsor's failed resolver excuses every relay's downtime](bugs/missing-routes-fake-shared-outage.md)
 - [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)
 - [A move during a burst reports a gap although every relay is healthy](bugs/move-during-burst-gives-gap.md)
 - [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
@@ -449,6 +452,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A second restart during a ledger outage gets a relay paid for its downtime before the outage](bugs/second-restart-hides-first-stop.md)
 - [A relay that restarts twice in a late round is unpaid for longer than it was down](bugs/second-restart-postpones-return.md)
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
+- [A sentinel whose index is outdated stands by for itself](bugs/sentinel-stands-by-for-itself.md)
 - [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A sentinel whose proxy is down stops the whole audit, its standby's and the peers' too](bugs/sentinel-without-proxy-stops-audit.md)
 - [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
@@ -467,6 +471,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With short epochs, one silent issuer makes every jury on a record expire](bugs/silent-issuer-expires-short-juries.md)
 - [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
 - [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
+- [Silent relays with over 15% of the stake excuse each other](bugs/silent-relays-excuse-each-other.md)
+- [Silent relays exhaust the sentinel's budget, and it finds the last of them too late](bugs/silent-relays-exhaust-sentinel.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
 - [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)

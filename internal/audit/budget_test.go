@@ -84,21 +84,3 @@ func TestSentinelTakesItsPartOfTheUnusedPanelMessagesOnce(t *testing.T) {
 		require.InDelta(t, 100, getAvailable(unusedMessages), 1e-6)
 	}
 }
-
-func TestSentinelReservesTheCostOfAFailedSample(t *testing.T) {
-	const deliveries = 240_000
-	model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true}, subscriberCount: 40}}, 1)
-	sentinel := NewSentinel(model.newConfig(), 1)
-	var failedCount int
-	model.observeStep = func() {
-		for _, action := range sentinel.actions {
-			if run, isSample := action.(RunSample); isSample && run.Sample.hasLoss() {
-				failedCount++
-				require.GreaterOrEqual(t, run.Sample.reservation, sentinel.budget.getShare(run.Sample.cost))
-			}
-		}
-	}
-	model.startWatcher(sentinel, NetworkUpdated{WatchedDeliveries: deliveries}, listTimes(0, time.Minute, time.Second))
-	model.runUntil(testEpochLength, func(*apiv1.TransactionBody) bool { return false })
-	require.Positive(t, failedCount)
-}

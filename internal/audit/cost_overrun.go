@@ -24,12 +24,11 @@ func (o *costOverrun) getFactor() float64 {
 // failureMessages is what a failed sample adds: a ping or a redial, and the controls.
 const failureMessages = (1 + maxControls) * exchangeMessages
 
-// getReservedCost returns what the budget must hold while a sample runs. A sentinel opens hundreds before the first has
-// failed, and its budget forgives most of a debt.
-func (s *sampler) getReservedCost(planned window) (reserved cost) {
-	if s.suspect.policy == &sentinelPolicy {
-		reserved = newCost(failureMessages)
+// getFailureReserve returns the share of funds that a sentinel needs if its open samples, and one more, all fail. It opens
+// hundreds before the first has ended, and funds forgives most of a debt.
+func (e *engine) getFailureReserve(funds *budget) float64 {
+	if e.sponsor == 0 {
+		return 0
 	}
-	reserved.add(planned.estimateCost(), s.overrun.getFactor())
-	return reserved
+	return funds.getShare(newCost(float64((e.runningCount + 1) * failureMessages)))
 }

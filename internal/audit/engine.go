@@ -33,6 +33,8 @@ type engine struct {
 	suspects map[protocol.RelayID]*suspect
 	schedule suspectHeap
 	actions  []Action
+	// runningCount is the number of open samples of all suspects.
+	runningCount int
 }
 
 func (e *engine) addSuspect(now time.Time, relay protocol.RelayID, parameters *policy, funds *budget) *suspect {
@@ -203,11 +205,12 @@ func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
 
 func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, samplesPerS float64) {
 	audited, stream := due.suspect, planned.order.Stream
-	reservation := audited.budget.getShare(due.getReservedCost(planned.order.window))
-	if planned.ticket.Credential == nil || reservation > audited.budget.refill(now) || !audited.hasStream(stream) {
+	reservation := due.overrun.getFactor() * audited.budget.getShare(planned.order.window.estimateCost())
+	if planned.ticket.Credential == nil || reservation+e.getFailureReserve(audited.budget) > audited.budget.refill(now) || !audited.hasStream(stream) {
 		return
 	}
 	audited.budget.spendShare(now, reservation)
+	e.runningCount++
 	audited.runningCount, audited.hasOpenedSample = audited.runningCount+1, true
 	planned.order.window.ignoresSilence = planned.order.window.isRapid && audited.hasPartialLoss
 	planned.order.window.isPaired = planned.order.window.extension == 0 && (due.hint.GetIsLate() || audited.showsLateness())
@@ -229,6 +232,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 		sample.sampler.overrun.addSample(sample, audited.budget.capacity.messages)
 	}
 	audited.recordBatchSize(sample, e.config.EpochLength)
+	e.runningCount--
 	if audited.runningCount--; !e.isAudited(audited) {
 		return
 	}

@@ -21,7 +21,7 @@ with this fix. It cannot show this bug, because its positions keep their subscri
 | Least busy | 1 of 400 | First accused after 68 s, ejected after 133 s |
 | Busiest | 23 of 400, in 8 seeds | Two to four large relays are silent together, which the ledger excuses as a [shared outage](colluders-fake-shared-outage.md) |
 
-Neither row is fixed.
+Both rows were fixed later: [the first](silent-relays-exhaust-sentinel.md) and [the second](silent-relays-excuse-each-other.md).
 
 **Fix.** A watch counts while the relay still holds the stream under the same service key. Its stream was drawn in proportion to
 the deliveries at its start. An ordinary sample is still discarded, which costs only that sample.

@@ -56,7 +56,7 @@ func (c *rules2) isTooSmallToSampleSilence() bool {
 }
 
 // WatchesSilence reports whether the jurors of the case's current panel hold a few subscriptions open, for longer than
-// the excuses, because they cannot afford ordinary samples for so long. A later jury samples as usual.
+// the excuses, for the reasons of needsSilenceWatch. A later jury samples as usual.
 func WatchesSilence(record *apiv1.Case) bool {
 	panel := GetCurrentPanel(record)
 	return isJury(panel) && panel.Task == taskSample && AllegesSilence(record.SamplingHint) && panel.SeatMessageBudget < rules.OutageSeatMessages/2 &&
