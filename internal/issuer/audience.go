@@ -68,6 +68,16 @@ type claimedTime struct {
 	epoch        protocol.Epoch
 	durationMs   int64
 	receiptCount uint8
+	// billedWeight is that of the lease at the epoch's last tick that counted it, or 0.
+	billedWeight float32
+}
+
+func (l *lease) openClaims(epoch protocol.Epoch) *claimedTime {
+	claimed := &l.claims[epoch%2]
+	if claimed.epoch != epoch {
+		*claimed = claimedTime{epoch: epoch}
+	}
+	return claimed
 }
 
 // observeTicket takes the ticket that the holder shows. Unless it is the latest, a grant did not arrive or came from another
@@ -135,8 +145,16 @@ type account struct {
 	newLeases *rate.Limiter
 	// heldCount includes the released leases, whose tickets stay valid.
 	heldCount int
-	// startedCount counts the new leases since leases was last empty.
-	startedCount uint32
+}
+
+// chooseSlot returns the first slot from keyedSlot on whose position the fewest leases have drawn, so that a real audience
+// is equal over the positions.
+func (h *account) chooseSlot(keyedSlot protocol.Slot, positionCount int) protocol.Slot {
+	leaseCounts, firstPosition := make([]int, positionCount), protocol.GetPrimaryPosition(keyedSlot, positionCount)
+	for _, held := range h.leases {
+		leaseCounts[(protocol.GetPrimaryPosition(held.drawnSlot, positionCount)+positionCount-firstPosition)%positionCount]++
+	}
+	return keyedSlot + protocol.Slot(slices.Index(leaseCounts, slices.Min(leaseCounts)))
 }
 
 // audience holds one stream's leases.
@@ -150,6 +168,8 @@ type audience struct {
 	coveredPercent uint32
 	// maxAccessDuration is the longest of the leases.
 	maxAccessDuration time.Duration
+	// countedRoute is the one by which refreshLoads last divided the leases among the relays, or nil.
+	countedRoute *apiv1.StreamRoute
 	// remoteReleases is ordered oldest first.
 	remoteReleases []remoteRelease
 	// The times of the last two calls of removeExpired.

@@ -132,7 +132,7 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed.isResumed = held != nil && held.isResumed || held == nil && request.previous != nil && renewed.movedAt == 0
 	t.isBilling = t.isBilling || renewed.isBilled()
-	if held != nil && renewed.hasTransport(request.route, held.slot) {
+	if held != nil && renewed.hasTransport(request.route, held.slot) && t.moveTicketLocked(a, request.route, held) {
 		// The earlier ticket stays valid when a shorter token renews it.
 		renewed.slot, renewed.drawnSlot, renewed.expiresAt = held.slot, held.drawnSlot, max(held.expiresAt, renewed.expiresAt)
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
@@ -160,6 +160,23 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	return t.drawTermsLocked(a, request, renewed), nil
 }
 
+// moveTicketLocked counts held at the primary that a changed route gives its slot. If that relay is full and another is
+// not, it counts held nowhere and returns false.
+func (t *audienceTable) moveTicketLocked(a *audience, route *apiv1.StreamRoute, held *lease) bool {
+	position := findPrimaryPosition(route, held.slot)
+	if held.primary == 0 || held.primary == protocol.RelayID(route.GetRelays()[position].GetRelayId()) {
+		return true
+	}
+	if a.countedRoute != nil {
+		t.openLoadLocked(a.countedRoute.GetRelays()[findPrimaryPosition(a.countedRoute, held.slot)]).ticketCount--
+	}
+	if _, err := t.choosePositionLocked(route, held.slot, held); err == nil && !t.hasCapacityLocked(route, position, held) && route.GetRelays()[position].GetRelayId() != 0 {
+		return false
+	}
+	t.openLoadLocked(route.GetRelays()[position]).ticketCount++
+	return true
+}
+
 func (t *audienceTable) admitNewLeaseLocked(a *audience, request leaseRequest) error {
 	holder := a.accounts[request.account]
 	if holder.heldCount >= heldLeasesPerLease*t.maxAccountLeases {
@@ -175,13 +192,7 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 	if err := t.admitNewLeaseLocked(a, request); err != nil {
 		return err
 	}
-	holder := a.accounts[request.account]
-	// An account's concurrent subscriptions take the positions in turn, so that a real audience is equal over them.
-	if len(holder.leases) == 0 {
-		holder.startedCount = 0
-	}
-	assigned.drawnSlot = request.keyedSlot + protocol.Slot(holder.startedCount)
-	holder.startedCount++
+	assigned.drawnSlot = a.accounts[request.account].chooseSlot(request.keyedSlot, len(a.Positions))
 	// Earlier tickets can be collected without limit, so they keep their slot only within the relay's capacity.
 	previousSlot := protocol.Slot(request.previous.GetSlot())
 	previousPosition := protocol.GetPrimaryPosition(previousSlot, len(a.Positions))

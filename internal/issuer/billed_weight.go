@@ -40,6 +40,15 @@ func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 	})
 }
 
+// recordBilledWeights keeps the weights that a tick of epoch has counted. Its receipts arrive when they may have changed.
+func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch) {
+	t.visitAudiences(func(a *audience) {
+		for _, held := range a.leases {
+			held.openClaims(epoch).billedWeight = float32(held.billedWeight)
+		}
+	})
+}
+
 // visitAudiences holds the mutex during each call of visit, and releases it between them.
 func (t *audienceTable) visitAudiences(visit func(*audience)) {
 	t.mutex.Lock()

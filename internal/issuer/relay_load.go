@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"maps"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -106,6 +107,10 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 	clear(t.loads)
 	var deliveries float64
 	for stream, route := range routes {
+		if a := t.audiences[stream]; a != nil {
+			a.countedRoute = route
+			t.countVacanciesLocked(a, route)
+		}
 		traffic := t.reported[stream]
 		if reportsAudience(stream) {
 			traffic.subscriberCounts, _ = t.openAudienceLocked(route).getWeightedCounts()
@@ -124,6 +129,19 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 		}
 	}
 	t.meanRelayDeliveries = deliveries / float64(max(1, len(t.loads)))
+}
+
+// countVacanciesLocked counts the tickets of vacant positions at the relays that serve them.
+func (t *audienceTable) countVacanciesLocked(a *audience, route *apiv1.StreamRoute) {
+	relays := route.GetRelays()
+	if !slices.ContainsFunc(relays, func(relay *apiv1.RelayEndpoint) bool { return relay.GetRelayId() == 0 }) {
+		return
+	}
+	for _, held := range a.leases {
+		if position := findPrimaryPosition(route, held.slot); position != protocol.GetPrimaryPosition(held.slot, len(relays)) {
+			t.openLoadLocked(relays[position]).ticketCount++
+		}
+	}
 }
 
 func (t *audienceTable) updateWeightsLocked() {

@@ -96,3 +96,42 @@ func TestNewRelayCountKeepsTheInheritedAudience(t *testing.T) {
 		require.EqualValues(t, 100, table.countSubscribers(1, 0))
 	}
 }
+
+func TestRenewalsAfterARouteChangeKeepToARelaysCapacity(t *testing.T) {
+	for name, changeRoute := range map[string]func(*apiv1.StreamRoute){
+		"vacancy":         func(route *apiv1.StreamRoute) { route.Relays[0] = new(apiv1.RelayEndpoint) },
+		"new relay count": func(route *apiv1.StreamRoute) { route.Relays = append(route.Relays, &apiv1.RelayEndpoint{RelayId: 6}) },
+	} {
+		for _, renewalsPerTick := range []int{1, 100, 1000} {
+			table, requests := newTestAudiences(t, 1, 0), make([]leaseRequest, 600)
+			table.routes[1].Relays[4].Capacity = 40
+			for index := range requests {
+				requests[index] = table.newRequest(1, 0)
+				table.requireLease(requests[index])
+			}
+			table.countSubscribers(1, 0)
+			table.routes[1] = table.routes[1].CloneVT()
+			changeRoute(table.routes[1])
+			primaryCounts := map[uint32]int{}
+			for index, request := range requests {
+				request.route = table.routes[1]
+				if primaryCounts[ticket.GetPrimaryRelay(request.route, table.requireLease(request).slot).RelayId]++; (index+1)%renewalsPerTick == 0 {
+					table.countSubscribers(1, 0)
+				}
+			}
+			require.Equal(t, 30, primaryCounts[5], "%s, %d renewals in a tick", name, renewalsPerTick)
+		}
+	}
+}
+
+func TestRestartedSubscriptionAvoidsItsAccountsOtherPrimary(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	for index := range 10 {
+		request := table.newRequest(1, 0)
+		request.account, request.keyedSlot = 1, 0
+		require.Equal(t, index == 0, protocol.GetPrimaryPosition(table.requireLease(request).slot, 5) == 0, "subscription %d", index)
+		if index > 0 {
+			table.releaseLease(request.route, request.subscriber, new(apiv1.Ticket))
+		}
+	}
+}

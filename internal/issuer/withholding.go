@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,16 +81,15 @@ func (t *audienceTable) claimTime(receipt *apiv1.WithholdingReceipt, subscriber 
 	if holder.receiptRightProbability == 0 {
 		return lease{}, fmt.Errorf("no grant of subscriber key %s asked for receipts", subscriber)
 	}
-	claimed := &holder.claims[epoch%2]
-	if claimed.epoch != epoch {
-		*claimed = claimedTime{epoch: epoch}
-	}
+	claimed := holder.openClaims(epoch)
 	receipt.DurationMs = min(receipt.GetDurationMs(), elapsed.Milliseconds()-claimed.durationMs)
 	if receipt.DurationMs <= 0 || claimed.receiptCount == maxReceiptsPerEpoch {
 		return lease{}, fmt.Errorf("subscriber key %s has no unclaimed time in epoch %d", subscriber, epoch)
 	}
 	claimed.durationMs, claimed.receiptCount = claimed.durationMs+receipt.DurationMs, claimed.receiptCount+1
-	return *holder, nil
+	sender := *holder
+	sender.billedWeight = cmp.Or(float64(claimed.billedWeight), holder.billedWeight)
+	return sender, nil
 }
 
 // getMinReceiptMillionths returns that field of the subscriber's last grant, or 0 if it has no lease.
@@ -198,6 +198,7 @@ func (i *Issuer) advanceWithholding(routes *routeTable, now protocol.Timestamp) 
 		}
 		loads = append(loads, load)
 	}
+	i.audiences.recordBilledWeights(schedule.GetEpoch(now))
 	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status}, routes.Routes, loads)
 	if routes.Status.GetRulesVersion() >= 3 {
 		i.receipts.enableFailover(len(routes.getIssuerAddresses()))

@@ -87,6 +87,8 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 		}
 		record := t.epochs[epoch]
 		peaks, outages := record.peaks, []claimedOutage(nil)
+		epochMs := float64(t.epochLength.Milliseconds())
+		briefPeaks := record.measureBriefPeaks(t.getSchedule().GetEnd(epoch), epochMs)
 		for _, receipt := range record.receipts {
 			relay, stream, history := receipt.relay, record.streams[receipt.Stream], t.histories[receipt.Stream]
 			if stream == nil || peaks[relay] == nil || history == nil || stream.findPosition(relay) < 0 || history.findHolder(relay) == nil {
@@ -101,11 +103,13 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			}
 			count := receipt.BilledCount / receipt.probability
 			// The reported rate can be too high or too low, and must not enlarge the loss in either case.
-			epochMs := float64(t.epochLength.Milliseconds())
 			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/max(minMessages, float64(stream.messagesPerEpoch)))
 			load := &peaks[relay].Load
 			if receipt.MovedAt > t.getSchedule().GetEnd(epoch-1) {
 				load = &peaks[relay].total // It is not in this issuer's sample of billed subscriptions, and stands only for itself.
+			}
+			if receipt.isBrief(epochMs) {
+				load = new(getMaxLoad(*load, briefPeaks[relay]))
 			}
 			sampleShare, deliveryShare := load.getShares(stream.messagesPerEpoch)
 			// With both shares, loss that is confined to some subscriptions weighs at least its deliveries.
@@ -124,8 +128,9 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				RelativeVariance: min(1, 1-receipt.probability+1/max(1, loss.messageCount)),
 			}
 			claims[epoch] = append(claims[epoch], claim)
-			outages = append(outages, claimedOutage{claim, weight * loss.outageMs, peaks[relay].homeShare * loss.outageMs})
+			outages = append(outages, claimedOutage{claim, weight * loss.outageMs, peaks[relay].homeShare * loss.outageMs, receipt.isBrief(epochMs)})
 		}
+		removeCommonOutages(outages)
 		raiseOutages(outages)
 		delete(t.epochs, epoch)
 	}
@@ -136,6 +141,7 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 type claimedOutage struct {
 	claim             *apiv1.AccountClaim
 	maxMs, maxRelayMs float64
+	isBrief           bool
 }
 
 // raiseOutages makes up for quiet streams and for subscribers that sign nothing, which leave the mean outage far below the

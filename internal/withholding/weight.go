@@ -31,6 +31,10 @@ func (l *Load) AddSubscriptions(count float64, messagesPerEpoch uint64) {
 	l.deliveriesPerEpoch += count * rate
 }
 
+func getMaxLoad(left, right Load) Load {
+	return Load{max(left.sampleWeight, right.sampleWeight), max(left.deliveriesPerEpoch, right.deliveriesPerEpoch)}
+}
+
 // getShares returns one subscription's shares of l.
 func (l *Load) getShares(messagesPerEpoch uint64) (sampleShare, deliveryShare float64) {
 	var own Load
@@ -109,7 +113,7 @@ func (e *epochRecord) measurePeaks(epochMs float64) map[protocol.RelayID]*peakLo
 			max(moved.deliveriesPerEpoch, counted.deliveriesPerEpoch+uncounted.deliveriesPerEpoch),
 		}}
 		for _, tick := range ticks {
-			peak.total = Load{max(peak.total.sampleWeight, tick.total.sampleWeight), max(peak.total.deliveriesPerEpoch, tick.total.deliveriesPerEpoch)}
+			peak.total = getMaxLoad(peak.total, tick.total)
 			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))
 			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(minMessages, tick.home.deliveriesPerEpoch))
 		}

@@ -1,6 +1,6 @@
 # Subscriptions between two ticks of an issuer multiply a relay's outage
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and issuers.
 
@@ -12,4 +12,12 @@ and for 35.5 s in the second release. If a tick falls within the subscriptions, 
 **Cause** (read). `measurePeaks` (internal/withholding/weight.go) knows only the subscriptions that a tick showed, and those that came from another issuer. So each of these receipts
 weighs as the whole relay, and 20 outages add up. `MaxRelayOutageMs` does not limit the sum, because it scales a brief receipt's outage to the epoch.
 
-**Test.** test/reproductions/core/brief-subscriptions-multiply-outage.sh.
+**Fix.** A receipt that covers less than a tick is a share of the brief senders that ran at the same time, if those outnumber the peak. Their outages count only beyond those of the
+other senders (internal/withholding/brief.go). The pause then cost 1.1 s.
+
+**Rejected on paper.** Adding the brief senders to everyone's peak lets a dropper's own account dilute all claims, since a sender states its own probability. Ignoring them makes
+refusals of short subscriptions free.
+
+**Cost.** Outages of brief and of long subscriptions at different times count as the greater of the two sums. Subscriptions of one to two ticks can still outnumber the peak, at most twice.
+
+**Test.** `TestSubscriptionsBetweenTwoTicksClaimAnOutageOnce` in internal/issuer.

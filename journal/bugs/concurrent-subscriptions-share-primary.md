@@ -1,6 +1,6 @@
 # Two subscriptions of an account share a primary after one has restarted
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises, on real processes.
 
@@ -10,4 +10,8 @@ Status: open
 
 **Cause.** `assignSlotLocked` (internal/issuer/audience_table.go) takes the positions in turn by `startedCount`, which includes released leases, and does not skip one in use.
 
-**Test.** test/reproductions/core/concurrent-subscriptions-share-primary.sh.
+**Fix.** A new subscription takes the position that the fewest of its account's leases have drawn, and the counter is gone. A killed subscriber's lease counts until it expires.
+
+**Cost.** None.
+
+**Test.** `TestRestartedSubscriptionAvoidsItsAccountsOtherPrimary` in internal/issuer.

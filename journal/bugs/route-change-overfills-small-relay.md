@@ -1,6 +1,6 @@
 # A change of the route gives a small relay more subscribers than its capacity, and burns its pay
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises, on real processes.
 
@@ -21,6 +21,9 @@ its position is vacant. The ledger counts a vacant position's subscribers at no 
 
 **Wrong guess.** Lowering the count from 5 to 3 among equal relays, with 370 subscribers and room for 300, burned nothing. A subscriber that no backup serves counts no loss.
 
-**Not tried.** Drawing a new slot at a renewal whose primary is over its share.
+**Fix.** A renewal whose slot has a new primary draws another slot if that relay is full and another is not (`moveTicketLocked`). The tickets of a vacant position count at the
+relays that serve them. Both changes of the route then withheld nothing.
 
-**Test.** test/reproductions/core/route-change-overfills-small-relay.sh.
+**Cost.** A tick visits each lease of a stream with a vacancy. If every relay is full, the subscriber keeps its slot, because a refusal would not disconnect it either.
+
+**Test.** `TestRenewalsAfterARouteChangeKeepToARelaysCapacity` in internal/issuer.

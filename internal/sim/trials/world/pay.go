@@ -138,6 +138,7 @@ func (w *world) sendWithholdingReceipt(held *position, loss ticket.EpochLoss, ep
 	// Each account has one subscription.
 	w.receipts.AddReceipt(withholding.Subscription{
 		Stream: held.stream.id, Account: w.random.Uint64(), AccountLimit: w.withholdingLimit, BilledCount: 1, RightProbability: terms.RightProbability,
+		AssignedUntil: protocol.NewTimestamp(w.getTime()),
 	}, receipt)
 }
 

@@ -1,0 +1,51 @@
+package issuer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/traffic"
+)
+
+// runBriefSubscription adds a subscription that starts after offset, is not served by relay 1 for duration, and ends.
+func (f *claimFixture) runBriefSubscription(offset, duration time.Duration) {
+	brief := *f
+	brief.request, brief.now = f.audiences.newRequest(1, 1e9), f.now.Add(offset)
+	brief.request.keyedSlot, brief.request.expiresAt = 0, 1<<50
+	brief.renewLease()
+	brief.now = brief.now.Add(duration)
+	require.NoError(f.t, brief.submitOutage(duration, duration))
+	f.audiences.releaseLease(f.audiences.routes[1], brief.request.subscriber, new(apiv1.Ticket))
+}
+
+func TestSubscriptionsBetweenTwoTicksClaimAnOutageOnce(t *testing.T) {
+	for startInterval, expectedMs := range map[time.Duration]uint64{0: 3000, 3 * time.Second: 9 * 3000} {
+		f := newClaimFixture(t)
+		f.runTicks(traffic.TicksPerEpoch + 10)
+		for index := range 9 {
+			f.runBriefSubscription(time.Duration(index)*startInterval, 3*time.Second)
+		}
+		f.runTicks(10)
+		require.NoError(t, f.submitOutage(testEpochLength, 3*time.Second))
+		f.runTicks(traffic.TicksPerEpoch)
+		require.Equal(t, expectedMs, f.sumOutageMs(), "the subscriptions start %s apart", startInterval)
+	}
+}
+
+func TestReceiptHasTheWeightThatItsEpochCounted(t *testing.T) {
+	f := newClaimFixture(t)
+	held := f.audiences.audiences[1].leases[f.request.subscriber]
+	other := f.audiences.newRequest(1, 1e9)
+	other.keyedSlot = 0
+	f.audiences.requireLease(other)
+	held.billedWeight, f.audiences.audiences[1].leases[other.subscriber].billedWeight = 0.25, 1
+	f.runTicks(2*traffic.TicksPerEpoch + 1)
+	held.billedWeight = 1
+	f.runTicks(1)
+	holder, err := f.audiences.claimTime(f.newOutageReceipt(time.Minute, time.Second), f.request.subscriber, testEpochLength)
+	require.NoError(t, err)
+	require.InDelta(t, 0.25, holder.billedWeight, 0)
+}
