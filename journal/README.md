@@ -113,13 +113,10 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
-- [Subscriptions between two ticks of an issuer multiply a relay's outage](bugs/brief-subscriptions-multiply-outage.md)
-- [New accounts at an epoch's end multiply another account's claims, so a relay that loses 0.5% loses pay](bugs/changed-billed-weight-multiplies-loss.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
-- [Two subscriptions of an account share a primary after one has restarted](bugs/concurrent-subscriptions-share-primary.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
@@ -137,7 +134,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [A restarted relay counts replayed history as its rate, and closes subscriptions](bugs/replayed-history-sheds-subscribers.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A change of the route gives a small relay more subscribers than its capacity, and burns its pay](bugs/route-change-overfills-small-relay.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -170,10 +166,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A backup cannot be written to a USB disk](bugs/backup-needs-hard-links.md)
 - [One reset of a backup's connection loses the backlog while the primary is unreachable](bugs/backup-reset-drops-backlog.md)
 - [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
+- [Subscriptions between two ticks of an issuer multiply a relay's outage](bugs/brief-subscriptions-multiply-outage.md)
 - [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
 - [A slow page slows the publisher](bugs/busy-page-slows-publisher.md)
 - [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)
 - [The catch-up after a long ledger outage used up open cases' voting periods](bugs/catch-up-consumes-voting-period.md)
+- [New accounts at an epoch's end multiply another account's claims, so a relay that loses 0.5% loses pay](bugs/changed-billed-weight-multiplies-loss.md)
 - [Claims named `Streams`, `EXP` or `AUD` replace `streams`, `exp` and `aud`](bugs/claim-names-ignore-case.md)
 - [`Client.Close` leaves its connection open when a call is running](bugs/client-close-leaks-connections.md)
 - [`stream close` leaves an imported stream open if a closed one has its decomposed name](bugs/close-misses-imported-stream.md)
@@ -189,6 +187,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Closing a stream voids the receipts of its last epoch, so a dropper keeps that pay](bugs/closed-stream-voids-receipts.md)
 - [A subscription to a closed stream does not end while the ledger is down](bugs/closed-stream-waits-for-ledger.md)
 - [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
+- [Two subscriptions of an account share a primary after one has restarted](bugs/concurrent-subscriptions-share-primary.md)
 - [A restarted daemon with an old `members` setting never reaches the ledger](bugs/configured-members-hide-cached-ones.md)
 - [A publisher never confirms again after a partition, although all relays have acknowledged](bugs/confirmation-stuck-after-partition.md)
 - [A crashed daemon exits with 2, which the systemd units never restart](bugs/crash-exits-with-2.md)
@@ -439,6 +438,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The history checker's partitions missed a node, and its clone of a new member could not start](bugs/reused-process-id-defeats-partition.md)
 - [A node that returns to the second release exits if its last snapshot came from a peer](bugs/rollback-opens-transferred-snapshot.md)
 - [A rolling restart passes a wrong step of all clocks on to the ledger](bugs/rolling-restart-follows-wrong-clocks.md)
+- [A change of the route gives a small relay more subscribers than its capacity, and burns its pay](bugs/route-change-overfills-small-relay.md)
 - [A clean restart of the publisher just after a relay's restart reports a possible gap](bugs/run-end-from-peer-leaves-no-witness.md)
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
