@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expects that a relay serves all of its subscribers, and keeps its pay, after a quick restart. They use half of its bandwidth_mbit.
-# The stream has run at a steady rate for 220 s. CONTROL=1 restarts the relay after 20 s, when the publisher has little to replay.
+# The stream has run at a steady rate for 220 s. CONTROL=1 first restarts the publisher, which then has little to replay.
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$(dirname "$0")" exec python3 - <<'PYTHON'
 from court_network import *
 
@@ -10,14 +10,21 @@ def run(network: Network) -> tuple[bool, str]:
     def get_statistics() -> dict[str, int]:
         return network.query_json("relay", "statistics", "-c", "relay1.toml")
 
+    def start_publisher() -> None:
+        network.start_process("publisher", "publish", "-key", "scores.key", "-rate", MESSAGES_PER_S, "-size", PAYLOAD_SIZE, "scores", binary=network.tool)
+
     network.build_tool()
     network.start_network(epoch_s=EPOCH_S, relay_count=5)
     network.create_stream("scores", relay_count=5, pay_per_epoch=5 * EPOCH_S * 1000)
-    network.start_process("publisher", "publish", "-key", "scores.key", "-rate", MESSAGES_PER_S, "-size", PAYLOAD_SIZE, "scores", binary=network.tool)
+    start_publisher()
     network.start_subscribers("scores", count=100, withholding_limit=5000)
-    time.sleep(20 if IS_CONTROL else 220)
+    time.sleep(220)  # Subscriptions have left their limited tickets, which the relay spares, after 2,040 batches.
     subscriber_count = get_statistics()["subscription_count"]
     bandwidth_mbit = round(2 * subscriber_count * MESSAGES_PER_S * (PAYLOAD_SIZE + FRAME_OVERHEAD) * 8 / 1e6)
+    if IS_CONTROL:
+        network.kill_daemons("publisher")
+        start_publisher()
+        time.sleep(3)
     launch_time = network.launch_network()
     network.daemons["relay1"].terminate()
     network.daemons["relay1"].wait()
