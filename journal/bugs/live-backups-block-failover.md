@@ -8,7 +8,7 @@ Status: fixed
 
 **Symptom.** Five relays declare a capacity of 20. One issuer admits 70 subscribers, within its 75%, and half of them use `--live-backup`.
 One relay crashes. The other four have room for 80, yet 8 subscribers received nothing in the 40 s that the test waited, while others kept two feeds.
-Without that option none stalled. The second release has the fault too, for 6 of 70.
+In a longer run, with no relay to substitute, 6 still had nothing after 280 s. Without that option none stalled. The second release has the fault too, for 6 of 70.
 
 **Cause.** An issuer counts a subscription only at its primary, so live backups fill the rest of each relay's capacity. `newCapacityRequest`
 (internal/relay/subscriber.go) gives a second feed and a subscriber's only feed the same priority, `Backup`, and `Capacity.Admit` refuses the newest of

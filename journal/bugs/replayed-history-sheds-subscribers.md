@@ -8,12 +8,13 @@ Status: open
 
 **Symptom.** A stream has run for 220 s at a steady 36 kB/s. A relay's 20 billed subscribers use half of its `bandwidth_mbit`. After a clean restart,
 which left 1 ms unpaid, it served 11 of them, and all only after a minute. With `T` = 20 s, receipts withheld 48% of the next epoch's pay.
-A restart after 20 s of the stream closed none and cost nothing.
+The second release has the fault too. With a publisher that had just restarted, the relay closed none and lost nothing.
 
 **Cause.** The publisher replays up to 8 MiB of each stream to a relay without history (`maxReplayBytes`). `appendFrameLocked` adds those batches to `batchBytes`, which
 `bandwidthMeter` (internal/relay/bandwidth.go) takes as what every subscription has received in the last minute, although none reads them.
 
-By calculation, 8 MiB looks like 1.1 Mbit/s for each subscription, so at the default of 1,000 Mbit/s a relay keeps about 900 subscribers of such streams.
+8 MiB looks like 1.1 Mbit/s for each subscription. In one run with the default of 1,000 Mbit/s, a relay kept 962 of 1,500 subscribers of a stream that was by then
+nearly idle, and all only after 36 s. It spares subscriptions that still have limited tickets.
 By reading, a newly assigned relay, and one that returns from a long partition, get a replay too.
 
 **Not tried.** Weighting each batch by the age of its publish time.
