@@ -130,7 +130,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [A restarted relay counts replayed history as its rate, and closes subscriptions](bugs/replayed-history-sheds-subscribers.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
@@ -382,6 +381,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher's quiet streams hold its busy stream far below the declared rate](bugs/quiet-streams-throttle-busy-stream.md)
 - [A relay with a read-only disk confirms runs that its run file denies](bugs/read-only-disk-keeps-run-file.md)
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
+- [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
 - [A relay that has left and restarted hides a takeover](bugs/refusal-without-proof-hides-takeover.md)
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)

@@ -82,3 +82,10 @@ func GetEarliest(first, second time.Time) time.Time {
 	}
 	return first
 }
+
+func getLatest(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}

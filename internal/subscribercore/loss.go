@@ -19,6 +19,8 @@ const (
 	// resumeTimeoutFactor is the number of response timeouts in which a primary whose connection has died can resume: one
 	// of silence, one for a ping and one for a dial.
 	resumeTimeoutFactor = 3
+	// dialAttemptInterval is the time after which an unanswered dial makes another attempt.
+	dialAttemptInterval = time.Second
 )
 
 // pendingBatch was delivered by a backup, and is the primary's loss unless the primary delivers it before dueAt.
@@ -49,6 +51,8 @@ type lossState struct {
 	currentAt time.Time
 	// disconnectedAt is when the primary's last link failed. It is zero once another one has been current.
 	disconnectedAt time.Time
+	// unansweredAt is the start of that link's last wait, and connectedAt the end of the last successful dial.
+	unansweredAt, connectedAt time.Time
 }
 
 // GetService returns what a receipt says about relay. Only the primary owes deliveries.
@@ -78,7 +82,9 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 		s.loss.currentAt = time.Time{}
 	}
 	if fault == FaultDisconnected {
-		s.loss.disconnectedAt = s.now
+		s.loss.disconnectedAt, s.loss.unansweredAt = s.now, s.relays[0].getWaitStart()
+	} else if event.Kind == LinkAck && s.loss.connectedAt.Before(s.relays[0].dialedAt) {
+		s.loss.connectedAt = s.now
 	}
 	isOldGap := fault == FaultDeclaredGap && event.Header.Previous.Sequence <= s.relays[0].link.backlogUntil
 	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate && !isOldGap {
@@ -86,11 +92,36 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 	}
 }
 
-// excuseRedialDelay follows the primary's recovery. It may have returned at the start of the subscriber's last backoff.
+// getWaitStart returns the time since which the relay's link has had neither a new request nor a frame.
+func (r *relayState) getWaitStart() time.Time { return getLatest(r.link.requestedAt, r.heardAt) }
+
+// excuseRedialDelay follows the primary's recovery. It may have returned just after the last request that it did not answer.
+// The last backoff is excused, and so is the rest of that time beyond one deadline, which no outage includes.
 func (s *Subscription) excuseRedialDelay() {
-	if !s.loss.disconnectedAt.IsZero() {
-		s.loss.policy.ExcusePeriod(s.loss.disconnectedAt, s.relays[0].dialedAt)
-		s.loss.disconnectedAt = time.Time{}
+	loss, dialedAt := &s.loss, s.relays[0].dialedAt
+	if loss.disconnectedAt.IsZero() {
+		return
+	}
+	unansweredAt := loss.unansweredAt
+	if attemptedAt := loss.connectedAt.Add(-dialAttemptInterval); attemptedAt.After(dialedAt) {
+		unansweredAt = attemptedAt
+	}
+	excusedAt := unansweredAt.Add(s.route.Deadline)
+	loss.policy.ExcusePeriod(GetEarliest(excusedAt, loss.disconnectedAt), dialedAt)
+	loss.policy.ExcusePeriod(getLatest(excusedAt, dialedAt), loss.connectedAt)
+	loss.disconnectedAt = time.Time{}
+}
+
+// excusePendingRedial is excuseRedialDelay for a claim that ends before the subscriber knows whether the primary has returned.
+func (s *Subscription) excusePendingRedial(end time.Time) {
+	primary := findRelay(s.relays, s.loss.relay)
+	if primary == nil || primary.link != nil && !primary.link.isAwaitingResponse() {
+		return
+	}
+	if primary.isOpen() || primary.link != nil && end.Sub(primary.dialedAt) > dialAttemptInterval {
+		s.loss.policy.ExcusePeriod(primary.getWaitStart().Add(s.route.Deadline), end)
+	} else if !s.loss.disconnectedAt.IsZero() {
+		s.loss.policy.ExcusePeriod(s.loss.unansweredAt.Add(s.route.Deadline), end)
 	}
 }
 
@@ -192,6 +223,7 @@ func (s *Subscription) emitClaim() {
 	if backup := s.findLiveBackup(); s.feeds.primaryFault != FaultNone && backup != nil && backup.link.IsCurrent() {
 		s.loss.policy.ExtendOutage(end)
 	}
+	s.excusePendingRedial(end)
 	if loss := s.loss.policy.EndEpoch(); loss.LossCount+loss.OutageCount > 0 {
 		s.emitAction(Action{Kind: ActionClaim, Relay: s.loss.relay, Claim: Claim{Epoch: epoch, Duration: end.Sub(s.loss.since), Loss: loss}})
 	}

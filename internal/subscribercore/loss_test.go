@@ -1,13 +1,10 @@
 package subscribercore
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 )
 
 // claimOutage returns the outage time that the subscriber claims in epochs 1 and 2, for a primary that fails from start to end.
@@ -51,12 +48,19 @@ func TestLastRedialDelayIsNoOutageOfThePrimary(t *testing.T) {
 }
 
 func TestUnansweredDialIsNoOutageOfAPrimaryThatHasReturned(t *testing.T) {
-	const downtime = 23400 * time.Millisecond
-	var violation error
-	if claimed := claimOutage(t, behavior{isFrozen: true}, 500*time.Millisecond, time.Minute, time.Minute+downtime); claimed[0] > downtime {
-		violation = fmt.Errorf("the claimed outage is %v, expected at most %v", claimed[0], downtime)
+	const maxWait = maxTimeoutFactor*DefaultConnectTimeout + maxRedialDelay + dialAttemptInterval
+	for _, streamDeadline := range []time.Duration{500 * time.Millisecond, deadline} {
+		for downtime := 1800 * time.Millisecond; downtime < time.Minute; downtime += 1800 * time.Millisecond {
+			// The relay returns in the middle of an epoch, and just before its end.
+			for _, end := range []time.Duration{time.Minute + downtime, epochLength - 3*time.Second} {
+				for _, failure := range []behavior{{isFrozen: true}, {isDown: true}} {
+					claimed := claimOutage(t, failure, streamDeadline, end-downtime, end)
+					require.LessOrEqual(t, claimed[0]+claimed[1], downtime, "deadline %v, end %v, isDown %t", streamDeadline, end, failure.isDown)
+					require.GreaterOrEqual(t, claimed[0], downtime-maxWait)
+				}
+			}
+		}
 	}
-	expectedfailure.Require(t, "redial-delay-counts-as-outage", violation)
 }
 
 func TestSlowDialExcusesNoOutage(t *testing.T) {

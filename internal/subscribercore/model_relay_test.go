@@ -58,13 +58,6 @@ type modelConnection struct {
 	repairCount                          int
 }
 
-func getLatest(first, second time.Time) time.Time {
-	if first.After(second) {
-		return first
-	}
-	return second
-}
-
 func (r *modelRelay) setBehavior(next behavior) {
 	if connection := r.connection; connection != nil {
 		if next.isDown {

@@ -18,7 +18,16 @@ On real processes, with `T` = 36 s, 60 relays were paused or killed for 9.5 s ar
 interruption lost, which must be paid. Such a relay is paid for an interruption that begins before its keepalive is missed, and for an interval and a round after it. It is paid from the start of one that
 ends within two intervals before its return. Both are more than before the fix, when the same log left a running relay unpaid.
 
-A settlement that precedes the return has no date either, and pays a late round at a stop's start, up to an interval before the end of the grace.
+A settlement that precedes the return has no date either, and pays a late round at a stop's start, up to an interval before the end of the grace. The history checker's `served_time` has
+seen that: a relay that was killed 0.6 s before all ledger nodes was paid for 3.75 s after its death.
+
+The opposite error remains too. A relay that serves only during a late round between two partitions is unpaid for it.
+
+**Failed attempt.** Leaving that time undecided at the settlement, by removing the first line of `carryUndecidedTime`. `TestKeepaliveThatAnElectionLostCostsNoPayBeforeAnOutage` failed: a relay that
+ran through the interruption has the same log, and would lose that pay if it then stayed down for three epochs.
+
+**Not built.** Only publishers can tell a relay that is cut off from one whose ledger is paused; the relay sees timeouts in both cases. They would have to report failures in observed time, and one that
+is itself cut off would then take an honest relay's pay.
 
 **Test.** `TestStopBeyondTheGraceIsUnpaidDespiteALateRound` in internal/ledger/state passes. `TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound` is an expected failure.
 `TestShortRunKeepsEveryPromise` logs a stop with an old disk, or near an epoch's end, that is within the check's limit without the delay.

@@ -1,5 +1,5 @@
 import { ejectedLossPercent } from "../rules.js";
-import { millisecond, type Time } from "../time.js";
+import { distantPast, millisecond, type Time } from "../time.js";
 import { getHead, type Header } from "../wire/header.js";
 import { getHigher, type Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
@@ -8,7 +8,7 @@ import { findLiveBackup, keepBackupLive } from "./feeds.js";
 import type { Link } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { createService, LossPolicy, type Service } from "./loss_policy.js";
-import type { LinkedRelay } from "./relays.js";
+import type { LinkedRelay, RelayState } from "./relays.js";
 import { searchBatches } from "./sorted.js";
 import type { Core } from "./state.js";
 
@@ -18,6 +18,8 @@ const maxPendingBatches = 1 << 14;
 const liveBatchCount = (2 * 100) / ejectedLossPercent;
 /** The response timeouts in which a primary whose connection has died can resume: one of silence, one for a ping and one for a dial. */
 const resumeTimeoutFactor = 3;
+/** The time after which an unanswered dial makes another attempt. */
+const dialAttemptInterval = 1000 * millisecond;
 
 /** A batch that a backup delivered. It is the primary's loss unless the primary delivers it before dueAt. */
 interface PendingBatch {
@@ -48,6 +50,10 @@ export class LossState {
   currentAt: Time | undefined;
   /** When the primary's last link failed. Undefined once another one has been current. */
   disconnectedAt: Time | undefined;
+  /** The start of that link's last wait. */
+  unansweredAt = distantPast;
+  /** The end of the last successful dial. */
+  connectedAt = distantPast;
 
   constructor(
     core: Core,
@@ -78,7 +84,10 @@ export function recordPrimaryFault(core: Core, event: LinkEvent, fault: Fault): 
     loss.currentAt = now;
     excuseRedialDelay(core);
   } else if (fault === Fault.Late) loss.currentAt = undefined;
-  if (fault === Fault.Disconnected) loss.disconnectedAt = now;
+  if (fault === Fault.Disconnected) {
+    loss.disconnectedAt = now;
+    loss.unansweredAt = getWaitStart(primary);
+  } else if (event.kind === LinkEventKind.Ack && loss.connectedAt < primary.dialedAt) loss.connectedAt = now;
   if (fault === Fault.None) return;
   loss.lastFault = fault;
   if (event.kind === LinkEventKind.Frame && fault !== Fault.Late) {
@@ -88,11 +97,32 @@ export function recordPrimaryFault(core: Core, event: LinkEvent, fault: Fault): 
   }
 }
 
-/** Follows the primary's recovery. It may have returned at the start of the subscriber's last backoff. */
-function excuseRedialDelay({ loss, primary }: Core): void {
+/** Returns the time since which the relay's link has had neither a new request nor a frame. */
+function getWaitStart(relay: RelayState): Time {
+  return Math.max(relay.link!.requestedAt, relay.heardAt);
+}
+
+/**
+ * Follows the primary's recovery. It may have returned just after the last request that it did not answer. The last backoff
+ * is excused, and so is the rest of that time beyond one deadline, which no outage includes.
+ */
+function excuseRedialDelay({ config, loss, primary: { dialedAt }, timing }: Core): void {
   if (loss.disconnectedAt === undefined) return;
-  loss.policy.excusePeriod(loss.disconnectedAt, primary.dialedAt);
+  const retriedTime = loss.connectedAt - dialedAt - dialAttemptInterval;
+  const unansweredAt = retriedTime > 0 ? dialedAt + (config.hasSingleDialAttempt ? retriedTime / 2 : retriedTime) : loss.unansweredAt;
+  const excusedAt = unansweredAt + timing.deadline;
+  loss.policy.excusePeriod(Math.min(excusedAt, loss.disconnectedAt), dialedAt);
+  loss.policy.excusePeriod(Math.max(excusedAt, dialedAt), loss.connectedAt);
   loss.disconnectedAt = undefined;
+}
+
+/** As excuseRedialDelay, for a claim that ends before the subscriber knows whether the primary has returned. */
+function excusePendingRedial({ loss, relays, timing }: Core, end: Time): void {
+  const primary = relays.find(({ id }) => id === loss.relay);
+  if (!primary || (primary.link && !primary.link.isAwaitingResponse)) return;
+  if (primary.isOpen || (primary.link && end - primary.dialedAt > dialAttemptInterval)) {
+    loss.policy.excusePeriod(getWaitStart(primary) + timing.deadline, end);
+  } else if (loss.disconnectedAt !== undefined) loss.policy.excusePeriod(loss.unansweredAt + timing.deadline, end);
 }
 
 /**
@@ -170,6 +200,7 @@ export function emitClaim(core: Core): void {
   if (!claimed) return;
   const end = Math.min(claimed.end, core.now);
   if (core.feeds.primaryFault !== Fault.None && findLiveBackup(core)?.link.isCurrent) core.loss.policy.extendOutage(end);
+  excusePendingRedial(core, end);
   const loss = core.loss.policy.endEpoch();
   if (loss.lossCount + loss.outageCount > 0) {
     core.emitAction({ kind: ActionKind.Claim, relay: core.loss.relay, claim: { epoch: claimed.epoch, duration: end - core.loss.since, loss } });

@@ -17,6 +17,8 @@ export interface CoreConfig {
   hasLiveBackup: boolean;
   /** Returns uniform numbers in [0, 1). */
   random: () => number;
+  /** A dial is one TCP attempt, whose intervals double. A browser cannot overlap several. */
+  hasSingleDialAttempt?: boolean;
 }
 
 /** The state of one subscription, which only stepCore changes. */

@@ -56,7 +56,7 @@ export class Driver {
     private readonly settings: Settings,
     private readonly key: SubscriberKey,
   ) {
-    this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random });
+    this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random, hasSingleDialAttempt: true });
     this.issuer = new IssuerSession(settings, key);
     this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),
