@@ -13,21 +13,55 @@ const byteRateWindow = time.Minute
 
 var errNoBandwidth = newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "the stream's subscriptions exceed its share of the relay's bandwidth")
 
-// bandwidthMeter measures what one subscription of each stream receives. Only runMaintenance uses it.
+// liveDemand sums the bytes that have become due to a stream's subscribers since the last measurement, whether or not their
+// connections could take them.
+type liveDemand struct{ byteCount, subscriberCount int64 }
+
+// countDemandLocked adds the batches since its last call that are due on the live feed. A publisher's resend of older ones
+// is not. No publish time decides that, because a publisher could backdate a flood.
+func (sub *subscriber) countDemandLocked() {
+	st := sub.stream
+	if sub.minPublishTime != 0 {
+		return // The feed's start is not yet known.
+	}
+	byteCount := st.batchBytes - sub.countedBytes
+	if sub.countedBytes = st.batchBytes; !sub.isLive || sub.access.batchLimit > 0 {
+		return
+	}
+	if sub.startedAfter >= st.log.GetFloor() {
+		byteCount = min(byteCount, int64(st.log.GetBytesAfter(sub.startedAfter)))
+	}
+	st.demand.byteCount += byteCount
+}
+
+// recordDemand runs once between two measurements. It omits a limited ticket, which is never shed.
+func (sub *subscriber) recordDemand() {
+	sub.stream.mutex.Lock()
+	defer sub.stream.mutex.Unlock()
+	if sub.countDemandLocked(); sub.access.batchLimit == 0 {
+		sub.stream.demand.subscriberCount++
+	}
+}
+
+// bandwidthMeter measures what one subscription of each stream is due, on average. Only runMaintenance uses it.
 type bandwidthMeter struct {
 	measuredAt time.Time
-	batchBytes map[*stream]int64
+	// batchBytes has the totals of the last two measurements, the latest first.
+	batchBytes map[*stream][2]int64
 	byteRates  map[protocol.StreamID]float64
 }
 
 func (m *bandwidthMeter) measureStreams(streams []*stream, now time.Time) {
 	decay := math.Exp(-max(0, now.Sub(m.measuredAt).Seconds()) / byteRateWindow.Seconds())
-	next := bandwidthMeter{now, make(map[*stream]int64, len(streams)), make(map[protocol.StreamID]float64, len(streams))}
+	next := bandwidthMeter{now, make(map[*stream][2]int64, len(streams)), make(map[protocol.StreamID]float64, len(streams))}
 	for _, st := range streams {
 		st.mutex.Lock()
-		next.batchBytes[st] = st.batchBytes
+		next.batchBytes[st] = [2]int64{st.batchBytes, m.batchBytes[st][0]}
+		// The demand includes subscribers that have left, and may begin before the last measurement.
+		byteCount := min(st.batchBytes-m.batchBytes[st][1], st.demand.byteCount/max(st.demand.subscriberCount, 1))
+		st.demand = liveDemand{}
 		st.mutex.Unlock()
-		next.byteRates[st.id] = m.byteRates[st.id]*decay + float64(next.batchBytes[st]-m.batchBytes[st])/byteRateWindow.Seconds()
+		next.byteRates[st.id] = m.byteRates[st.id]*decay + float64(byteCount)/byteRateWindow.Seconds()
 	}
 	*m = next
 }

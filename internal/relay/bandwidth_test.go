@@ -2,9 +2,11 @@ package relay_test
 
 import (
 	"testing"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 func TestRelayAtItsBandwidthStillServesASample(t *testing.T) {
@@ -21,4 +23,36 @@ func TestRelayAtItsBandwidthStillServesASample(t *testing.T) {
 	f.subscribeAs(0, f.limitCredentials(f.newCredentials(), 1, 3), startLatest).expectFrames(batches...)
 	older.expectFrames(batches...)
 	older.expectIdle()
+}
+
+func (p *publisherClient) signOldBatches(count int) (batches []wire.Frame) {
+	for range count {
+		batches = append(batches, p.run.SignMessages(p.f.getTime().Add(-4*time.Minute), wire.Message{Payload: make([]byte, 10_000)}))
+	}
+	return batches
+}
+
+func TestResentHistoryTakesNoBandwidth(t *testing.T) {
+	t.Parallel()
+	const resentCount = 20
+	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 250}))
+	subscribers := []*client{f.subscribeAt(0, startAfter(base+resentCount)), f.subscribeAt(0, nil), f.subscribeAt(0, repairOnly)}
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	publisher.publishFrames(publisher.signOldBatches(resentCount)...)
+	subscribers = append(subscribers, f.subscribeAt(0, startAfter(base+resentCount)))
+	for range 2 { // The measurement follows the first check.
+		f.waitForConnectionCheck()
+	}
+	publisher.publishBatches(1)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.DeliveryCount == 3 && s.SubscriptionCount == len(subscribers) })
+}
+
+func TestBackdatedBatchesTakeBandwidthDespiteNewModes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 250}))
+	publisher := f.startPublisher(0)
+	subscriber := f.subscribeAt(0, nil)
+	publisher.publishFrames(publisher.signOldBatches(2)...)
+	_ = subscriber.WriteFrames(wire.EncodeControl(wire.TypeSetMode, startAfter(base+2))) // The relay may have closed already.
+	subscriber.skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
 }

@@ -25,6 +25,8 @@ type feed struct {
 	stream *stream
 	// cursor is the sequence number up to which nothing more is due while isLive.
 	cursor protocol.Sequence
+	// startedAfter is the cursor at which the live part started.
+	startedAfter protocol.Sequence
 	// backlogEnd is the stream's head when the live part started.
 	backlogEnd protocol.Sequence
 	// minPublishTime is set while a START_NEW feed has stated no head, because the log was empty. It keeps the
@@ -109,7 +111,7 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	if f.branchVersion = 0; mode.GetStart() != apiv1.Start_START_AFTER {
 		f.branchVersion = st.branches.announcedVersion // Those branches precede the subscription.
 	}
-	f.backlogEnd, f.isStalled = st.log.GetHead(), st.isStalled
+	f.startedAfter, f.backlogEnd, f.isStalled = f.cursor, st.log.GetHead(), st.isStalled
 	_, f.frameCount = st.log.GetEmptyFrame()
 	if f.isLive = mode.GetStart() != apiv1.Start_START_REPAIR_ONLY; f.isLive {
 		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
@@ -267,6 +269,7 @@ func (f *feed) skipOldBatches(chunk streamlog.Chunk) {
 			return
 		}
 		f.cursor, frames = header.GetHead().Sequence, frames[len(frame):]
+		f.startedAfter = f.cursor
 	}
 }
 

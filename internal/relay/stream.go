@@ -33,6 +33,7 @@ type stream struct {
 	keyStart protocol.Sequence
 	// batchCount and batchBytes cover every batch that the log has accepted.
 	batchCount, batchBytes int64
+	demand                 liveDemand
 	// fanOuts has an element for each shard, which is nil while the shard has no feed of the stream.
 	fanOuts     []*fanOut
 	subscribers map[identity.PublicKey]*subscriber

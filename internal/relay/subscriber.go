@@ -23,6 +23,8 @@ type subscriber struct {
 	firstMode *apiv1.SetMode
 	// isRedundant is Subscribe.redundant, or the last Ping.redundant.
 	isRedundant bool
+	// countedBytes is stream.batchBytes at the last countDemandLocked.
+	countedBytes int64
 	// isReplaced is set at once, while the close that is posted may wait behind further input.
 	isReplaced atomic.Bool
 	// unreadAckCount counts the consecutive SubscribeAck frames that were sent to a blocked socket.
@@ -131,6 +133,7 @@ func (sub *subscriber) stop() {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	s.subscribers.Remove(sub)
+	sub.countDemandLocked()
 	st.removeFeedLocked(&sub.feed)
 	st.detachCursorLocked(sub, s.config.Now())
 	if st.subscribers[sub.access.subscriberKey] == sub {
@@ -139,6 +142,7 @@ func (sub *subscriber) stop() {
 }
 
 func (sub *subscriber) checkTimeouts(now time.Time) error {
+	sub.recordDemand()
 	if sub.socket.IsBlocked() {
 		sub.stream.recordBacklog(now)
 	}
@@ -201,6 +205,9 @@ func (sub *subscriber) acknowledgeMode(mode *apiv1.SetMode) error {
 	} else if sub.unreadAckCount > maxQueuedFrames {
 		return errUnreadAnswers
 	}
+	sub.stream.mutex.Lock()
+	sub.countDemandLocked()
+	sub.stream.mutex.Unlock()
 	ack, err := sub.setMode(mode)
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
 # A restarted relay counts replayed history as its rate, and closes subscriptions
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises, on real processes.
 
@@ -17,6 +17,13 @@ The second release has the fault too. With a publisher that had just restarted, 
 nearly idle, and all only after 36 s. It spares subscriptions that still have limited tickets.
 By reading, a newly assigned relay, and one that returns from a long partition, get a replay too.
 
-**Not tried.** Weighting each batch by the age of its publish time.
+**Fix.** The meter counts for each subscriber only the new batches above the start of its live feed, and takes the mean (`countDemandLocked`). In the script the relay then
+kept all 20 subscribers and its whole pay.
 
-**Test.** test/reproductions/core/replayed-history-sheds-subscribers.sh.
+**Rejected** (by reading). Weighting each batch by the age of its publish time: a publisher could backdate a flood, and make the relay late for other streams. Counting the
+bytes written: they never exceed what the link carries.
+
+**Cost.** One lock of the stream for each subscriber at each check of the connections. A stream without subscribers has no measured rate, so a crowd that arrives at once is shed
+within the meter's minute, as when a flood starts, and no longer at once. By reading, a resend after a partition still counts for the subscribers that stayed connected, because they are sent it.
+
+**Tests.** `TestResentHistoryTakesNoBandwidth` and `TestBackdatedBatchesTakeBandwidthDespiteNewModes` in internal/relay.
