@@ -20,5 +20,10 @@ fell below 2 s. But every subscription of an idle or slow stream then has two fe
 are assigned one connection for each subscriber would close backups for capacity, including those that repair a loss. That is worse than a delay which the
 subscriber guide states.
 
+**Second attempt, not kept.** That option was then built in the core and the model's relay, not in the real one. A subscription kept a link without a feed to a second relay
+until its primary had shown a burst, and that relay sent its head when a burst began. The longest delay fell from 34.2 s to 0.97 s, with no added delivery. But an idle
+subscription has two connections in place of one. Issuers fill 75% of a relay's capacity with primaries, so a full network has room for only a third of those links, and
+the idle links would compete with live backups for it. And when the second relay concealed the stream too, nothing arrived in the test's 60 s, as without the change.
+
 **Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/subscribercore requires the documented bound, and has
 the second as an expected failure.

@@ -13,6 +13,9 @@ A burst above that is delayed for every subscriber.
 then took 10 s in place of 32 s, and the reader got 5,653 of 7,000 confirmed lines in place of all. One run each; that build also had the attempt of
 [goodput-falls-under-overload](goodput-falls-under-overload.md). A loss is worse than the delay, so a fix needs a backlog on disk, which was not built.
 
+**No further attempt** (by reasoning). A burst's excess over the reader's rate must be stored, dropped or delayed. Dropping it is the failed attempt. A store of any bounded size,
+whether on a relay's disk or in the publisher's buffer, only raises the size of the burst that is delayed, as `history_mib` does. A store at the subscriber does not help one whose link is slow.
+
 **Earlier options.** [relay-backpressure](../relay-backpressure.md) has them: a reader now causes this only near half of
 what the stream can retain, and for a minute of lag. Removing it would turn the delay into lost messages.
 
