@@ -131,7 +131,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [A restarted relay counts replayed history as its rate, and closes subscriptions](bugs/replayed-history-sheds-subscribers.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
@@ -403,6 +402,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger outage is unpaid if the publisher key is replaced just after it](bugs/replaced-publisher-outage-unpaid.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
+- [A restarted relay counts replayed history as its rate, and closes subscriptions](bugs/replayed-history-sheds-subscribers.md)
 - [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
 - [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)

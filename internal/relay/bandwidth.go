@@ -15,7 +15,18 @@ var errNoBandwidth = newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "the stre
 
 // liveDemand sums the bytes that have become due to a stream's subscribers since the last measurement, whether or not their
 // connections could take them.
-type liveDemand struct{ byteCount, subscriberCount int64 }
+type liveDemand struct {
+	byteCount, subscriberCount int64
+	// timelyBytes counts the batches that were not late on arrival. It is the estimate for a stream without subscribers.
+	timelyBytes int64
+}
+
+func (d liveDemand) getBytesPerSubscriber() int64 {
+	if d.subscriberCount == 0 {
+		return max(d.timelyBytes, d.byteCount)
+	}
+	return d.byteCount / d.subscriberCount
+}
 
 // countDemandLocked adds the batches since its last call that are due on the live feed. A publisher's resend of older ones
 // is not. No publish time decides that, because a publisher could backdate a flood.
@@ -58,7 +69,7 @@ func (m *bandwidthMeter) measureStreams(streams []*stream, now time.Time) {
 		st.mutex.Lock()
 		next.batchBytes[st] = [2]int64{st.batchBytes, m.batchBytes[st][0]}
 		// The demand includes subscribers that have left, and may begin before the last measurement.
-		byteCount := min(st.batchBytes-m.batchBytes[st][1], st.demand.byteCount/max(st.demand.subscriberCount, 1))
+		byteCount := min(st.batchBytes-m.batchBytes[st][1], st.demand.getBytesPerSubscriber())
 		st.demand = liveDemand{}
 		st.mutex.Unlock()
 		next.byteRates[st.id] = m.byteRates[st.id]*decay + float64(byteCount)/byteRateWindow.Seconds()

@@ -56,3 +56,19 @@ func TestBackdatedBatchesTakeBandwidthDespiteNewModes(t *testing.T) {
 	_ = subscriber.WriteFrames(wire.EncodeControl(wire.TypeSetMode, startAfter(base+2))) // The relay may have closed already.
 	subscriber.skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
 }
+
+func TestRateOfAStreamIsKnownBeforeItsFirstSubscriber(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 250}))
+	publisher := f.startPublisher(0)
+	publisher.publishFrames(signBatches(publisher.run, 2, 10_000)...)
+	published := f.route
+	f.route = published.CloneVT()
+	f.route.StreamId++
+	f.servers[0].SetRoutes([]*apiv1.StreamRoute{published, f.route})
+	for range 2 {
+		f.waitForConnectionCheck()
+	}
+	f.route = published
+	f.subscribeAt(0, nil).skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
+}

@@ -23,7 +23,7 @@ kept all 20 subscribers and its whole pay.
 **Rejected** (by reading). Weighting each batch by the age of its publish time: a publisher could backdate a flood, and make the relay late for other streams. Counting the
 bytes written: they never exceed what the link carries.
 
-**Cost.** One lock of the stream for each subscriber at each check of the connections. A stream without subscribers has no measured rate, so a crowd that arrives at once is shed
+**Cost.** One lock of the stream for each subscriber at each check of the connections. A stream without subscribers counts only its timely batches. If they are all late, its first crowd is shed
 within the meter's minute, as when a flood starts, and no longer at once. By reading, a resend after a partition still counts for the subscribers that stayed connected, because they are sent it.
 
-**Tests.** `TestResentHistoryTakesNoBandwidth` and `TestBackdatedBatchesTakeBandwidthDespiteNewModes` in internal/relay.
+**Tests.** `TestResentHistoryTakesNoBandwidth`, `TestRateOfAStreamIsKnownBeforeItsFirstSubscriber` and `TestBackdatedBatchesTakeBandwidthDespiteNewModes` in internal/relay.
