@@ -1073,6 +1073,86 @@ func (x *ReleaseReplacedTicketsResponse) GetTickets() []*Ticket {
 	return nil
 }
 
+type GetIssuerStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIssuerStatusRequest) Reset() {
+	*x = GetIssuerStatusRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIssuerStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIssuerStatusRequest) ProtoMessage() {}
+
+func (x *GetIssuerStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIssuerStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetIssuerStatusRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+}
+
+type GetIssuerStatusResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	LedgerConnected bool                   `protobuf:"varint,1,opt,name=ledger_connected,json=ledgerConnected,proto3" json:"ledger_connected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetIssuerStatusResponse) Reset() {
+	*x = GetIssuerStatusResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIssuerStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIssuerStatusResponse) ProtoMessage() {}
+
+func (x *GetIssuerStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIssuerStatusResponse.ProtoReflect.Descriptor instead.
+func (*GetIssuerStatusResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetIssuerStatusResponse) GetLedgerConnected() bool {
+	if x != nil {
+		return x.LedgerConnected
+	}
+	return false
+}
+
 type RestorePayloadSecretRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sponsor's previous_service_key.
@@ -1085,7 +1165,7 @@ type RestorePayloadSecretRequest struct {
 
 func (x *RestorePayloadSecretRequest) Reset() {
 	*x = RestorePayloadSecretRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1177,7 @@ func (x *RestorePayloadSecretRequest) String() string {
 func (*RestorePayloadSecretRequest) ProtoMessage() {}
 
 func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1190,7 @@ func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretRequest.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestorePayloadSecretRequest) GetServiceKey() []byte {
@@ -1135,7 +1215,7 @@ type RestorePayloadSecretResponse struct {
 
 func (x *RestorePayloadSecretResponse) Reset() {
 	*x = RestorePayloadSecretResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1227,7 @@ func (x *RestorePayloadSecretResponse) String() string {
 func (*RestorePayloadSecretResponse) ProtoMessage() {}
 
 func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1240,7 @@ func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretResponse.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
 }
 
 type GetPayloadSecretsRequest struct {
@@ -1174,7 +1254,7 @@ type GetPayloadSecretsRequest struct {
 
 func (x *GetPayloadSecretsRequest) Reset() {
 	*x = GetPayloadSecretsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1266,7 @@ func (x *GetPayloadSecretsRequest) String() string {
 func (*GetPayloadSecretsRequest) ProtoMessage() {}
 
 func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1279,7 @@ func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsRequest.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetPayloadSecretsRequest) GetServiceKey() []byte {
@@ -1226,7 +1306,7 @@ type GetPayloadSecretsResponse struct {
 
 func (x *GetPayloadSecretsResponse) Reset() {
 	*x = GetPayloadSecretsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1318,7 @@ func (x *GetPayloadSecretsResponse) String() string {
 func (*GetPayloadSecretsResponse) ProtoMessage() {}
 
 func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1331,7 @@ func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsResponse.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPayloadSecretsResponse) GetSharedKeys() [][]byte {
@@ -1289,7 +1369,7 @@ type AccountClaim struct {
 
 func (x *AccountClaim) Reset() {
 	*x = AccountClaim{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1381,7 @@ func (x *AccountClaim) String() string {
 func (*AccountClaim) ProtoMessage() {}
 
 func (x *AccountClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1394,7 @@ func (x *AccountClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
 func (*AccountClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccountClaim) GetAccount() uint64 {
@@ -1479,7 +1559,10 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x1dReleaseReplacedTicketsRequest\x12/\n" +
 	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"Q\n" +
 	"\x1eReleaseReplacedTicketsResponse\x12/\n" +
-	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"]\n" +
+	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"\x18\n" +
+	"\x16GetIssuerStatusRequest\"D\n" +
+	"\x17GetIssuerStatusResponse\x12)\n" +
+	"\x10ledger_connected\x18\x01 \x01(\bR\x0fledgerConnected\"]\n" +
 	"\x1bRestorePayloadSecretRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12\x1d\n" +
@@ -1507,14 +1590,15 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\ais_late\x18\x14 \x01(\bR\x06isLate\x12!\n" +
 	"\freceipt_hash\x18\x15 \x01(\x06R\vreceiptHash\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
-	" \x01(\x01R\x10maxRelayOutageMs2\xb1\x06\n" +
+	" \x01(\x01R\x10maxRelayOutageMs2\x93\a\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
 	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
 	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12Z\n" +
 	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponse\x12u\n" +
-	"\x16ReleaseReplacedTickets\x12,.streamjury.v1.ReleaseReplacedTicketsRequest\x1a-.streamjury.v1.ReleaseReplacedTicketsResponse\x12o\n" +
+	"\x16ReleaseReplacedTickets\x12,.streamjury.v1.ReleaseReplacedTicketsRequest\x1a-.streamjury.v1.ReleaseReplacedTicketsResponse\x12`\n" +
+	"\x0fGetIssuerStatus\x12%.streamjury.v1.GetIssuerStatusRequest\x1a&.streamjury.v1.GetIssuerStatusResponse\x12o\n" +
 	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponse\x12f\n" +
 	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
@@ -1530,7 +1614,7 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*IssueTicketRequest)(nil),             // 0: streamjury.v1.IssueTicketRequest
 	(*IssueTicketResponse)(nil),            // 1: streamjury.v1.IssueTicketResponse
@@ -1548,53 +1632,57 @@ var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*ForwardClaimsResponse)(nil),          // 13: streamjury.v1.ForwardClaimsResponse
 	(*ReleaseReplacedTicketsRequest)(nil),  // 14: streamjury.v1.ReleaseReplacedTicketsRequest
 	(*ReleaseReplacedTicketsResponse)(nil), // 15: streamjury.v1.ReleaseReplacedTicketsResponse
-	(*RestorePayloadSecretRequest)(nil),    // 16: streamjury.v1.RestorePayloadSecretRequest
-	(*RestorePayloadSecretResponse)(nil),   // 17: streamjury.v1.RestorePayloadSecretResponse
-	(*GetPayloadSecretsRequest)(nil),       // 18: streamjury.v1.GetPayloadSecretsRequest
-	(*GetPayloadSecretsResponse)(nil),      // 19: streamjury.v1.GetPayloadSecretsResponse
-	(*AccountClaim)(nil),                   // 20: streamjury.v1.AccountClaim
-	(*Ticket)(nil),                         // 21: streamjury.v1.Ticket
-	(*StreamRoute)(nil),                    // 22: streamjury.v1.StreamRoute
-	(*ReportRight)(nil),                    // 23: streamjury.v1.ReportRight
-	(*WithholdingReceipt)(nil),             // 24: streamjury.v1.WithholdingReceipt
+	(*GetIssuerStatusRequest)(nil),         // 16: streamjury.v1.GetIssuerStatusRequest
+	(*GetIssuerStatusResponse)(nil),        // 17: streamjury.v1.GetIssuerStatusResponse
+	(*RestorePayloadSecretRequest)(nil),    // 18: streamjury.v1.RestorePayloadSecretRequest
+	(*RestorePayloadSecretResponse)(nil),   // 19: streamjury.v1.RestorePayloadSecretResponse
+	(*GetPayloadSecretsRequest)(nil),       // 20: streamjury.v1.GetPayloadSecretsRequest
+	(*GetPayloadSecretsResponse)(nil),      // 21: streamjury.v1.GetPayloadSecretsResponse
+	(*AccountClaim)(nil),                   // 22: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                         // 23: streamjury.v1.Ticket
+	(*StreamRoute)(nil),                    // 24: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),                    // 25: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),             // 26: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
-	21, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
-	22, // 1: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
+	23, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	24, // 1: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
 	2,  // 2: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	21, // 3: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	22, // 4: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	21, // 5: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
+	23, // 3: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	24, // 4: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	23, // 5: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
 	3,  // 6: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	23, // 7: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	21, // 8: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	21, // 9: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	24, // 10: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	25, // 7: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	23, // 8: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	23, // 9: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	26, // 10: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
 	9,  // 11: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
 	11, // 12: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	22, // 13: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	21, // 14: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	20, // 15: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
-	21, // 16: streamjury.v1.ReleaseReplacedTicketsRequest.tickets:type_name -> streamjury.v1.Ticket
-	21, // 17: streamjury.v1.ReleaseReplacedTicketsResponse.tickets:type_name -> streamjury.v1.Ticket
+	24, // 13: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	23, // 14: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	22, // 15: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	23, // 16: streamjury.v1.ReleaseReplacedTicketsRequest.tickets:type_name -> streamjury.v1.Ticket
+	23, // 17: streamjury.v1.ReleaseReplacedTicketsResponse.tickets:type_name -> streamjury.v1.Ticket
 	0,  // 18: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
 	4,  // 19: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
 	6,  // 20: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
 	8,  // 21: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
 	12, // 22: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
 	14, // 23: streamjury.v1.IssuerService.ReleaseReplacedTickets:input_type -> streamjury.v1.ReleaseReplacedTicketsRequest
-	16, // 24: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	18, // 25: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
-	1,  // 26: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 27: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 28: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 29: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 30: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	15, // 31: streamjury.v1.IssuerService.ReleaseReplacedTickets:output_type -> streamjury.v1.ReleaseReplacedTicketsResponse
-	17, // 32: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	19, // 33: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
+	16, // 24: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
+	18, // 25: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	20, // 26: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	1,  // 27: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 28: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 29: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 30: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 31: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	15, // 32: streamjury.v1.IssuerService.ReleaseReplacedTickets:output_type -> streamjury.v1.ReleaseReplacedTicketsResponse
+	17, // 33: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
+	19, // 34: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	21, // 35: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1617,7 +1705,7 @@ func file_streamjury_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,8 +32,12 @@ type lease struct {
 	releasesAt protocol.Timestamp
 	// movedAt is when the holder last came from another issuer, or 0.
 	movedAt protocol.Timestamp
+	// homeTicketExpiresAt is the expiry of the ticket that it came with, until the home issuer knows of the move.
+	homeTicketExpiresAt protocol.Timestamp
 	// isResumed is true if the lease has replaced an inherited subscriber.
 	isResumed bool
+	// refusedRedirect is true if the holder renewed here although the issuer had substitutes.
+	refusedRedirect bool
 	// primary is the primary relay of the latest grant, and of every grant from primarySince on. It is 0 if it is unknown.
 	primary      protocol.RelayID
 	primarySince protocol.Timestamp

@@ -91,12 +91,15 @@ func (r *routeTable) getReportedTraffic(stream *apiv1.Stream) reportedTraffic {
 		if int(report.GetIssuerIndex()) == r.issuerIndex {
 			figures.subscriberCounts, figures.unweightedCount = report.GetSubscriberCounts(), report.GetUnweightedCount()
 			figures.webSocketPercent, figures.coveredPercent = report.GetWebsocketPercent(), report.GetCoveredPercent()
-		} else if report != home {
+		} else if report == home {
+			figures.homeCounts = report.GetSubscriberCounts()
+		} else {
 			for position := range figures.otherCounts {
 				figures.otherCounts[position] += getCount(report.GetSubscriberCounts(), position)
 			}
 		}
 	}
+	figures.nonHomeCounts = slices.Clone(figures.otherCounts)
 	// The total shows how much of the home issuer's report still counts.
 	for position, totalCount := range stream.GetSubscriberCounts() {
 		figures.otherCounts[position] = max(figures.otherCounts[position], totalCount-min(totalCount, getCount(figures.subscriberCounts, position)))
@@ -202,6 +205,7 @@ func (t *audienceTable) markReported(audiences []*apiv1.Audience) {
 		t.reported[stream] = reportedTraffic{
 			t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), t.reported[stream].otherCounts,
 			audience.GetUnweightedCount(), audience.GetWebsocketPercent(), audience.GetCoveredPercent(), t.reported[stream].expiredRate,
+			t.reported[stream].homeCounts, t.reported[stream].nonHomeCounts,
 		}
 	}
 }

@@ -66,6 +66,7 @@ type leaseRequest struct {
 	account          accountID
 	withholdingLimit float64
 	usesWebSocket    bool
+	refusedRedirect  bool
 	accessDuration   time.Duration
 	// keyedSlot orders the positions for an account's first subscription.
 	keyedSlot protocol.Slot
@@ -123,12 +124,12 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed := &lease{
 		account: request.account, withholdingLimit: request.withholdingLimit, usesWebSocket: request.usesWebSocket,
-		expiresAt: request.expiresAt, releasesAt: request.releasesAt, accessDuration: request.accessDuration,
+		expiresAt: request.expiresAt, releasesAt: request.releasesAt, accessDuration: request.accessDuration, refusedRedirect: request.refusedRedirect,
 	}
 	if held != nil && !held.isReleased {
-		renewed.movedAt = held.movedAt
+		renewed.movedAt, renewed.homeTicketExpiresAt = held.movedAt, held.homeTicketExpiresAt
 	} else if request.previous != nil && t.reported != nil && a.getPosition(protocol.Slot(request.previous.GetSlot())).InheritedCount == 0 {
-		renewed.movedAt = request.now
+		renewed.movedAt, renewed.homeTicketExpiresAt = request.now, protocol.Timestamp(request.previous.GetExpiresAtMs())
 	}
 	renewed.isResumed = held != nil && held.isResumed || held == nil && request.previous != nil && renewed.movedAt == 0
 	t.isBilling = t.isBilling || renewed.isBilled()

@@ -86,6 +86,8 @@ type Issuer struct {
 	tickets      *prometheus.CounterVec
 
 	replacedTickets *replacedTicketTable
+	// connectedPeers is the last result of probePeers, or nil.
+	connectedPeers atomic.Pointer[[]string]
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
@@ -136,6 +138,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
 	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
+	tasks.Go(func() { i.probePeers(ctx) })
 	tasks.Go(func() { i.checkExpiredRates(ctx) })
 	tasks.Go(func() { i.followRoutes(ctx) })
 	tasks.Go(func() { i.confirmClosures(ctx) })

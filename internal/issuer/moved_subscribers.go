@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -96,6 +97,10 @@ func (i *Issuer) announceReplacedTickets(ctx context.Context, ticks <-chan struc
 					request := &apiv1.ReleaseReplacedTicketsRequest{Tickets: tickets}
 					response, err := issuerclient.Call(ctx, i.config.Peers, i.getPeer(address), apiv1connect.IssuerServiceClient.ReleaseReplacedTickets, request)
 					i.audiences.recordRemoteReleases(response.GetTickets(), i.getTime().Add(countLatencyTicks*traffic.GetTickInterval(i.epochLength)))
+					if err == nil {
+						routes := i.getRoutes()
+						i.audiences.recordAnnouncement(tickets, func(stream protocol.StreamID) bool { return routes.getHomeIndex(stream) == issuerIndex })
+					}
 					return err
 				})
 				if err != nil {
@@ -108,7 +113,7 @@ func (i *Issuer) announceReplacedTickets(ctx context.Context, ticks <-chan struc
 
 // ReleaseReplacedTickets implements the RPC of that name.
 func (i *Issuer) ReleaseReplacedTickets(ctx context.Context, request *apiv1.ReleaseReplacedTicketsRequest) (*apiv1.ReleaseReplacedTicketsResponse, error) {
-	if err := i.authenticatePeer(ctx); err != nil {
+	if err := cmp.Or(i.authenticatePeer(ctx), i.checkIsolation()); err != nil {
 		return nil, err
 	}
 	return &apiv1.ReleaseReplacedTicketsResponse{Tickets: i.audiences.releaseReplacedLeases(request.GetTickets())}, nil

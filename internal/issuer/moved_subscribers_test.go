@@ -75,3 +75,22 @@ func TestMovedSubscribersLeaveTheOtherIssuersCountOnce(t *testing.T) {
 	table.countSubscribers(1, 500)
 	require.EqualValues(t, 70, readOtherCount(70), "new subscribers of the other issuer hid the rest of the fall")
 }
+
+func TestMovedSubscribersLeaveTheReportOfASilentHomeIssuer(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	readOtherCount := func(otherCount uint32) float64 {
+		table.setReported(map[protocol.StreamID]reportedTraffic{1: {otherCounts: []uint32{otherCount}, homeCounts: []uint32{100}}}, nil)
+		load, _ := table.measureStreamLoad(table.routes[1], true)
+		return load.Positions[0].OtherCount
+	}
+	require.EqualValues(t, 100, readOtherCount(100))
+	for range 40 {
+		request := table.newRequest(1, 10)
+		request.previous, request.now = &apiv1.Ticket{ExpiresAtMs: 500}, 5
+		table.requireLease(request)
+	}
+	table.countSubscribers(1, 10)
+	table.countSubscribers(1, 20)
+	require.EqualValues(t, 60, readOtherCount(100))
+	require.EqualValues(t, 60, readOtherCount(60), "the ledger has subtracted them from the expired report")
+}

@@ -20,6 +20,8 @@ type reportedTraffic struct {
 	// expiredRate is the ledger's rate if the publisher no longer confirms it, and otherwise 0. It counts as
 	// messagesPerEpoch, except while the relays show that the publisher has stopped.
 	expiredRate uint64
+	// homeCounts is the last report of the home issuer, if that is another, and nonHomeCounts sums those of the remaining ones.
+	homeCounts, nonHomeCounts []uint32
 }
 
 // relayLoad sums the sponsor's streams on one relay.

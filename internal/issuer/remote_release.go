@@ -49,7 +49,7 @@ func (t *audienceTable) recordRemoteReleases(released []*apiv1.Ticket, expiresAt
 	defer t.mutex.Unlock()
 	for _, replaced := range released {
 		if a, held := t.findHolderLocked(replaced); held != nil {
-			a.remoteReleases = append(a.remoteReleases, remoteRelease{held.slot, a.getWeight(held), expiresAt})
+			a.remoteReleases = append(a.remoteReleases, remoteRelease{held.slot, a.getLoadWeight(held), expiresAt})
 		}
 	}
 }
@@ -65,18 +65,45 @@ func (a *audience) removeReportedReleases(previousCounts, currentCounts []uint32
 	})
 }
 
-// subtractMoved removes the remote releases from the other issuers' counts, and the moves that are yet to be announced.
-func (a *audience) subtractMoved(positions []withholding.PositionLoad) {
-	subtractWeight := func(slot protocol.Slot, weight float64) {
-		position := &positions[protocol.GetPrimaryPosition(slot, len(positions))]
-		position.OtherCount = max(0, position.OtherCount-weight)
+// recordAnnouncement takes the tickets that another issuer has received.
+func (t *audienceTable) recordAnnouncement(tickets []*apiv1.Ticket, isHome func(protocol.StreamID) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, replaced := range tickets {
+		if _, held := t.findHolderLocked(replaced); held != nil && isHome(protocol.StreamID(replaced.GetStreamId())) {
+			held.homeTicketExpiresAt = 0
+		}
 	}
+}
+
+// getLoadWeight returns how much a lease adds to the load against which receipts are weighed.
+func (a *audience) getLoadWeight(held *lease) float64 {
+	if held.isReleased {
+		return 0
+	}
+	return max(held.billedWeight, a.getWeight(held))
+}
+
+// subtractMoved removes from the other issuers' counts the remote releases, and the moves that are yet to be announced.
+// The report of a home issuer that does not answer includes all moves since.
+func (a *audience) subtractMoved(positions []withholding.PositionLoad, reported reportedTraffic) {
+	movedCounts, unannouncedCounts := make([]float64, len(positions)), make([]float64, len(positions))
 	for _, release := range a.remoteReleases {
-		subtractWeight(release.slot, release.weight)
+		movedCounts[protocol.GetPrimaryPosition(release.slot, len(positions))] += release.weight
 	}
 	for _, held := range a.leases {
+		position := protocol.GetPrimaryPosition(held.slot, len(positions))
 		if held.movedAt > a.previousTickAt {
-			subtractWeight(held.slot, a.getWeight(held))
+			movedCounts[position] += a.getLoadWeight(held)
+		}
+		if held.homeTicketExpiresAt > a.lastTickAt {
+			unannouncedCounts[position] += a.getLoadWeight(held)
+		}
+	}
+	for index := range positions {
+		maxCount := float64(getCount(reported.nonHomeCounts, index)) + max(0, float64(getCount(reported.homeCounts, index))-unannouncedCounts[index])
+		if positions[index].OtherCount = max(0, positions[index].OtherCount-movedCounts[index]); unannouncedCounts[index] > 0 {
+			positions[index].OtherCount = min(positions[index].OtherCount, maxCount)
 		}
 	}
 }

@@ -67,6 +67,9 @@ func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequ
 	if ticket.CompareRoute(route, request.GetKnownStreamId(), request.GetKnownRouteVersion()) <= 0 {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
 	}
+	if substitutes := i.listSubstitutes(); len(substitutes) > 0 && claims.WithholdingLimit > 0 && !request.GetRefusesRedirect() {
+		return newRedirect(substitutes[int(route.GetStreamId())%len(substitutes)]), nil
+	}
 	isHome := routes.isHome(protocol.StreamID(route.GetStreamId()))
 	if !isHome && !request.GetRefusesRedirect() {
 		return newRedirect(route.GetIssuerAddress()), nil
@@ -106,6 +109,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	renewal := leaseRequest{
 		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit, receiptDraw: i.hasher.drawReceiptRight(account, now),
 		usesWebSocket: request.GetWebsocket(), accessDuration: accessDuration, keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
+		refusedRedirect: len(i.listSubstitutes()) > 0,
 	}
 	if routes := i.getRoutes(); routes.reportsAudience(stream.ID) && !routes.isHome(stream.ID) {
 		renewal.releasesAt = now.Add(2 * getMaxLeaseDuration(i.epochLength) / fastRenewalsPerLease) // One renewal may fail.

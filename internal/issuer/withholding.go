@@ -52,6 +52,9 @@ func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRe
 	if err := i.receipts.checkLoaded(); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
+	if err := i.checkIsolation(); err != nil && !i.audiences.hasRefusedRedirect(protocol.StreamID(route.GetStreamId()), subscriber) {
+		return nil, err
+	}
 	holder, err := i.audiences.claimTime(receipt, subscriber, min(now, schedule.GetEnd(epoch)).Sub(schedule.GetEnd(epoch-1)))
 	if err == nil {
 		err = i.receipts.addReceipt(receipt, holder, route, now)
@@ -120,7 +123,7 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	}
 	if isHome {
 		a := t.openAudienceLocked(route)
-		a.subtractMoved(load.Positions)
+		a.subtractMoved(load.Positions, t.reported[stream])
 		resumed := make([]accountMix, len(relays))
 		for _, held := range a.leases {
 			if held.isReleased || !held.isBilled() && !held.isResumed {
@@ -161,7 +164,7 @@ func findPrimaryPosition(route *apiv1.StreamRoute, slot protocol.Slot) int {
 
 // ForwardClaims implements the RPC of that name.
 func (i *Issuer) ForwardClaims(ctx context.Context, request *apiv1.ForwardClaimsRequest) (*apiv1.ForwardClaimsResponse, error) {
-	if err := i.authenticatePeer(ctx); err != nil {
+	if err := cmp.Or(i.authenticatePeer(ctx), i.checkIsolation()); err != nil {
 		return nil, err
 	}
 	if err := i.receipts.addClaims(protocol.Epoch(request.GetEpoch()), request.GetBatchId(), request.GetClaims()); errors.Is(err, errLoading) {

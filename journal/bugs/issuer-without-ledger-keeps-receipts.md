@@ -1,6 +1,6 @@
 # An issuer that is cut off from the ledger keeps taking receipts until they expire, so a dropper is paid
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and issuers.
 
@@ -13,4 +13,13 @@ for the first whole epoch of that time, in two runs. They withhold 18,351 withou
 ("already submitted") and the ledger (`wrong_state`) refuse the older epochs. It also acknowledges the other issuer's claims for its accounts, so those do not go to the next issuer:
 with one stream at each issuer, 5,804 of 40,000 were withheld.
 
-**Test.** test/reproductions/core/issuer-without-ledger-keeps-receipts.sh.
+**Fix**, under rules 3. An issuer without the ledger asks the others at each tick whether they have it (`GetIssuerStatus`). If one does, it refuses claims and receipts, and redirects billed
+subscribers there. It keeps the receipts of a subscriber that returns because the redirect failed, and all of them while no issuer has the ledger.
+
+**Failed attempt.** That alone withheld only half, as with a killed issuer. The second issuer added the subscribers that had moved to the silent home issuer's last report, which includes
+them. It now subtracts them until the home issuer answers or their old tickets expire. Receipts then withheld 90% to 93% of each epoch, with the partition and with a killed issuer.
+
+**Cost.** During a ledger outage each issuer calls every other at each tick. An issuer that reaches neither the ledger nor another issuer cannot tell its partition from an outage, and
+still keeps its receipts.
+
+**Test.** `TestIssuerWithoutTheLedgerLeavesReceiptsToOneThatHasIt` in test/datapath, and `TestMovedSubscribersLeaveTheReportOfASilentHomeIssuer` in internal/issuer.

@@ -25,6 +25,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/sponsornode"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -62,6 +63,7 @@ type testNetwork struct {
 	ledger          *ledgertest.Cluster
 	sponsor         ledgertest.Sponsor
 	issuers         [issuerCount]testIssuer
+	issuerDials     [issuerCount]transport.DialFunc
 	relays          map[protocol.RelayID]*testRelay
 	stream          protocol.StreamID
 	publisherConfig publisher.Config
@@ -156,7 +158,7 @@ func (n *testNetwork) startIssuers(serial uint64) {
 			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: cmp.Or(n.issuers[index].dataDirectory, n.t.TempDir()), Logger: n.logger,
 			TicketLifetime: n.ticketLifetime, MaxTicketsPerSubject: n.maxTicketsPerAccount,
 			IssuerListener: listener, BrowserListener: n.listen(strings.TrimPrefix(n.issuers[index].browserURL, "http://")),
-			IssuerIndex: index, Access: access,
+			IssuerIndex: index, Access: access, Dial: n.issuerDials[index],
 		}
 		ctx, cancel := context.WithCancel(n.ctx)
 		var daemon sync.WaitGroup

@@ -51,6 +51,9 @@ const (
 	// IssuerServiceReleaseReplacedTicketsProcedure is the fully-qualified name of the IssuerService's
 	// ReleaseReplacedTickets RPC.
 	IssuerServiceReleaseReplacedTicketsProcedure = "/streamjury.v1.IssuerService/ReleaseReplacedTickets"
+	// IssuerServiceGetIssuerStatusProcedure is the fully-qualified name of the IssuerService's
+	// GetIssuerStatus RPC.
+	IssuerServiceGetIssuerStatusProcedure = "/streamjury.v1.IssuerService/GetIssuerStatus"
 	// IssuerServiceRestorePayloadSecretProcedure is the fully-qualified name of the IssuerService's
 	// RestorePayloadSecret RPC.
 	IssuerServiceRestorePayloadSecretProcedure = "/streamjury.v1.IssuerService/RestorePayloadSecret"
@@ -77,6 +80,9 @@ type IssuerServiceClient interface {
 	// ReleaseReplacedTickets stops counting the subscribers that have renewed at the calling issuer. The client certificate
 	// must be the sponsor's service key.
 	ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error)
+	// GetIssuerStatus lets an issuer distinguish an outage of the ledger from its own partition. The client certificate
+	// must be the sponsor's service key.
+	GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
 	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
@@ -132,6 +138,12 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("ReleaseReplacedTickets")),
 			connect.WithClientOptions(opts...),
 		),
+		getIssuerStatus: connect.NewClient[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse](
+			httpClient,
+			baseURL+IssuerServiceGetIssuerStatusProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("GetIssuerStatus")),
+			connect.WithClientOptions(opts...),
+		),
 		restorePayloadSecret: connect.NewClient[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse](
 			httpClient,
 			baseURL+IssuerServiceRestorePayloadSecretProcedure,
@@ -155,6 +167,7 @@ type issuerServiceClient struct {
 	issueAuditTickets      *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
 	forwardClaims          *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
 	releaseReplacedTickets *connect.Client[v1.ReleaseReplacedTicketsRequest, v1.ReleaseReplacedTicketsResponse]
+	getIssuerStatus        *connect.Client[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse]
 	restorePayloadSecret   *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
 	getPayloadSecrets      *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
 }
@@ -213,6 +226,15 @@ func (c *issuerServiceClient) ReleaseReplacedTickets(ctx context.Context, req *v
 	return nil, err
 }
 
+// GetIssuerStatus calls streamjury.v1.IssuerService.GetIssuerStatus.
+func (c *issuerServiceClient) GetIssuerStatus(ctx context.Context, req *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error) {
+	response, err := c.getIssuerStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RestorePayloadSecret calls streamjury.v1.IssuerService.RestorePayloadSecret.
 func (c *issuerServiceClient) RestorePayloadSecret(ctx context.Context, req *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
 	response, err := c.restorePayloadSecret.CallUnary(ctx, connect.NewRequest(req))
@@ -249,6 +271,9 @@ type IssuerServiceHandler interface {
 	// ReleaseReplacedTickets stops counting the subscribers that have renewed at the calling issuer. The client certificate
 	// must be the sponsor's service key.
 	ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error)
+	// GetIssuerStatus lets an issuer distinguish an outage of the ledger from its own partition. The client certificate
+	// must be the sponsor's service key.
+	GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
 	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
@@ -300,6 +325,12 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("ReleaseReplacedTickets")),
 		connect.WithHandlerOptions(opts...),
 	)
+	issuerServiceGetIssuerStatusHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceGetIssuerStatusProcedure,
+		svc.GetIssuerStatus,
+		connect.WithSchema(issuerServiceMethods.ByName("GetIssuerStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
 	issuerServiceRestorePayloadSecretHandler := connect.NewUnaryHandlerSimple(
 		IssuerServiceRestorePayloadSecretProcedure,
 		svc.RestorePayloadSecret,
@@ -326,6 +357,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceForwardClaimsHandler.ServeHTTP(w, r)
 		case IssuerServiceReleaseReplacedTicketsProcedure:
 			issuerServiceReleaseReplacedTicketsHandler.ServeHTTP(w, r)
+		case IssuerServiceGetIssuerStatusProcedure:
+			issuerServiceGetIssuerStatusHandler.ServeHTTP(w, r)
 		case IssuerServiceRestorePayloadSecretProcedure:
 			issuerServiceRestorePayloadSecretHandler.ServeHTTP(w, r)
 		case IssuerServiceGetPayloadSecretsProcedure:
@@ -361,6 +394,10 @@ func (UnimplementedIssuerServiceHandler) ForwardClaims(context.Context, *v1.Forw
 
 func (UnimplementedIssuerServiceHandler) ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ReleaseReplacedTickets is not implemented"))
+}
+
+func (UnimplementedIssuerServiceHandler) GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.GetIssuerStatus is not implemented"))
 }
 
 func (UnimplementedIssuerServiceHandler) RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
