@@ -122,7 +122,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
-- [An issuer that is cut off from the ledger keeps taking receipts until they expire, so a dropper is paid](bugs/issuer-without-ledger-keeps-receipts.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
@@ -275,6 +274,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One sponsor's legal issuer list cuts its relays off from every ledger update](bugs/issuer-list-blinds-relays.md)
 - [After an issuer's restart a dropper keeps most of its pay for two epochs, if most accounts are free](bugs/issuer-restart-dilutes-receipts.md)
 - [One issuer that is cut off from the ledger makes its share of the jurors abstain, so cases expire](bugs/issuer-without-ledger-blocks-jurors.md)
+- [An issuer that is cut off from the ledger keeps taking receipts until they expire, so a dropper is paid](bugs/issuer-without-ledger-keeps-receipts.md)
 - [A repeated `relay join` bonded a second stake to a replaced key](bugs/join-repeat-bonds-twice.md)
 - [Jurors vote on a sponsor's record without sampling the accused](bugs/juror-votes-without-sample.md)
 - [Jurors abstain with a part of their budget unspent, and a dropper outlasts three epochs](bugs/jurors-abstain-with-unspent-budget.md)
