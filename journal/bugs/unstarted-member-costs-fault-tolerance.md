@@ -1,6 +1,6 @@
 # A member that never starts keeps later ones out of the beacon, so a minority's crash stops it
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -15,4 +15,11 @@ with the three founders. A restore that discards the key should lead to the same
 
 **Wrong guess.** Settlement does not stop at once, probably because the leader keeps the dead holders' last clock reports. It stopped after a restart of the four with `--lost-members`.
 
-**Test.** test/reproductions/tools/unstarted-member-costs-fault-tolerance.sh.
+**Fix.** The key generation waits for an absent member only while the active key tolerates at least as many crashes as the new one would. A majority of the members then includes enough holders.
+A Go test confirmed the case of the restore.
+
+**Rejected options.** Refusing a further change would block the replacement of lost members after a restore, one at a time. Leaving the absent member out of the key needs agreement on who is absent, and so a new kind of entry.
+
+**Cost.** The absent member then counts toward the threshold, as it counts toward a majority of the members. With 3, 5 or 7 members that costs nothing; with 6 the beacon tolerates one crash, and 5 alone would tolerate two.
+
+**Test.** `TestMemberThatNeverStartsKeepsNoLaterOneOutOfTheBeacon` and `TestLostMemberKeepsNoReplacementOutOfTheBeaconAfterARestore` in internal/ledger/machine.

@@ -160,12 +160,23 @@ func (d *Driver) proposeKeygenStep(now protocol.Timestamp, view View, actions *A
 	return err
 }
 
-// isNewHolderAbsent delays a rotation until every added member runs. A member that never starts would otherwise count
-// toward the new key's threshold, and use up the fault tolerance of the others.
+// isNewHolderAbsent delays a rotation until every added member runs, unless the new key tolerates more crashes than the active
+// one. A member that never starts counts toward the new key's threshold, and so uses up the fault tolerance of the others.
 func (d *Driver) isNewHolderAbsent(state *apiv1.BeaconState) bool {
 	return state.GetActive() != nil && slices.ContainsFunc(state.GetPending().GetHolders(), func(holder *apiv1.LedgerMember) bool {
 		return d.reports[protocol.ReplicaID(holder.Id)] == nil && !slices.ContainsFunc(state.Active.Holders, holder.EqualVT)
-	})
+	}) && d.countToleratedCrashes(state.Pending) <= d.countToleratedCrashes(state.Active)
+}
+
+// countToleratedCrashes returns the number of holders that have reported, less the threshold.
+func (d *Driver) countToleratedCrashes(sharing *apiv1.KeySharing) int {
+	count := -beacon.GetThreshold(len(sharing.Holders))
+	for _, holder := range sharing.Holders {
+		if d.reports[protocol.ReplicaID(holder.Id)] != nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (a *Actions) addProposal(entry *apiv1.Entry) {

@@ -32,6 +32,39 @@ func TestMemberThatNeverStartsCostsNoFaultTolerance(t *testing.T) {
 	require.Len(t, c.machine.GetBeaconState().Active.Holders, 4)
 }
 
+func TestMemberThatNeverStartsKeepsNoLaterOneOutOfTheBeacon(t *testing.T) {
+	c := newCluster(t, 3, beacontest.InsecureCurve{})
+	for id := 4; id <= 7; id++ {
+		c.advanceTime(2 * time.Second)
+		c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(id)}))
+		if id != 4 {
+			c.startDriver(id)
+		}
+	}
+	c.advanceTime(5 * time.Second)
+	c.drivers[2], c.drivers[3] = nil, nil
+	c.advanceTime(2 * time.Second)
+	require.Positive(t, c.countRevealsDuring(testEpochLength))
+}
+
+func TestLostMemberKeepsNoReplacementOutOfTheBeaconAfterARestore(t *testing.T) {
+	c := newCluster(t, 5, beacontest.InsecureCurve{})
+	c.advanceTime(2 * time.Second)
+	c.drivers[3], c.drivers[4], c.drivers[5] = nil, nil, nil
+	c.applyEntry(machine.EncodeLineage(&apiv1.Lineage{
+		Id: 1, Name: "restored", FirstRecordIndex: c.machine.GetRecordCount(), StartedAtMs: 1, NewKeyHolderIds: []uint64{1, 2},
+	}))
+	for id := 6; id <= 7; id++ {
+		c.advanceTime(2 * time.Second)
+		c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(id), RemoveId: uint64(id - 3)}))
+		c.startDriver(id)
+	}
+	c.advanceTime(5 * time.Second)
+	c.drivers[2] = nil
+	c.advanceTime(2 * time.Second)
+	require.Positive(t, c.countRevealsDuring(testEpochLength))
+}
+
 func TestRemovalDoesNotBringBackAMemberThatHasLeftTheBeacon(t *testing.T) {
 	c := newCluster(t, 3, beacontest.InsecureCurve{})
 	c.advanceTime(time.Second)
