@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -78,9 +79,13 @@ func SalvageDirectory(
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return summary, err
 	}
-	if lock, err := lockDirectory(vfs.Default, dataDirectory); err == nil {
+	lock, err := lockDirectory(vfs.Default, dataDirectory)
+	if err == nil {
 		defer lock.Close()
-	} else if !errors.Is(err, syscall.EROFS) {
+	} else if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
+		err = checkUnlocked(filepath.Join(dataDirectory, lockFileName))
+	}
+	if err != nil {
 		return summary, err
 	}
 	copyDirectory, err := os.MkdirTemp(scratchDirectory, ".salvage-")
@@ -136,7 +141,7 @@ func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offline
 
 // RepairDirectory rewrites the damaged records of a stopped node from source, a backup, an export or the history/records
 // file of another node. It returns the number of damaged parts.
-func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source io.ReadSeeker) (repairCount uint64, err error) {
+func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source io.ReaderAt) (repairCount uint64, err error) {
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return 0, err
 	}
@@ -150,7 +155,9 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)
 		}
-		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return openFrames(initial, source) })
+		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) {
+			return openFrames(initial, io.NewSectionReader(zeroingReader{source, logger}, 0, math.MaxInt64))
+		})
 		if err != nil && holdsRecords {
 			return fmt.Errorf("%w; the directory needs no repair, because a start and 'ledger salvage' take these records from its snapshot", err)
 		}

@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 )
@@ -109,4 +111,32 @@ func TestSalvageTakesDamagedRecordsFromAReceivedSnapshot(t *testing.T) {
 		l.requireBalance(77, 1)
 		requireValidExport(t, l.Cluster, 1)
 	}
+}
+
+// badFirstBlockReader fails every read that touches its first block.
+type badFirstBlockReader struct{ content *bytes.Reader }
+
+func (r badFirstBlockReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < historystore.DiskBlockBytes {
+		return 0, syscall.EIO
+	}
+	return r.content.ReadAt(buffer, offset)
+}
+
+func TestRepairReadsPastAnUnreadableBlockOfItsSource(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{EpochLength: time.Minute})
+	for range 30 {
+		l.Fund(l.account, 1)
+	}
+	l.restoreBackup(l.takeBackup(), nil, 1) // The snapshot now covers those records.
+	l.requireBalance(30, 1)
+	l.StopNode(1)
+	path := filepath.Join(l.GetDirectory(1), "history", "records")
+	records, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, 2*historystore.DiskBlockBytes))
+	source := io.NewSectionReader(badFirstBlockReader{bytes.NewReader(records)}, 0, int64(len(records)))
+	repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), slog.New(slog.DiscardHandler), source)
+	require.NoError(t, err)
+	require.Positive(t, repairCount)
 }
