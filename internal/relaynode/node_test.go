@@ -111,7 +111,9 @@ func TestJurorsResumeAfterARestartInEachPhaseAndVoteOnce(t *testing.T) {
 	hasFlagged := map[uint32]bool{verdict.Flags[0].FlaggerId: true}
 	for _, flag := range verdict.Flags[1:] {
 		require.False(t, hasFlagged[flag.FlaggerId], "flagger %d", flag.FlaggerId)
-		require.Positive(t, flag.GetAccusation().GetSamples().GetSampleCount(), "flagger %d", flag.FlaggerId)
+		const minFailedCount = 3 // A peer's policy needs this many failed samples for a flag.
+		samples := flag.GetAccusation().GetSamples()
+		require.GreaterOrEqual(t, int(samples.GetMissCount()+samples.GetUnavailableCount()), minFailedCount, "flagger %d", flag.FlaggerId)
 		hasFlagged[flag.FlaggerId] = true
 	}
 	for _, panel := range verdict.Panels {

@@ -43,7 +43,7 @@ func (l pipeListener) Accept() (net.Conn, error) {
 func (pipeListener) Close() error   { return nil }
 func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
-// fakeLedger serves every node that answers.
+// fakeLedger serves every node that answers. Before the current update it sends one that still lags, and then answers the query.
 type fakeLedger struct {
 	apiv1connect.UnimplementedLedgerServiceHandler
 	initial     *apiv1.Genesis
@@ -52,8 +52,8 @@ type fakeLedger struct {
 	onKeepAlive func()
 }
 
-func (l fakeLedger) GetNetwork(context.Context, *apiv1.GetNetworkRequest) (*apiv1.Network, error) {
-	return &apiv1.Network{Status: l.status, Members: l.initial.Members}, nil
+func (l fakeLedger) GetNetwork(ctx context.Context, _ *apiv1.GetNetworkRequest) (*apiv1.Network, error) {
+	return &apiv1.Network{Status: l.status, Members: l.initial.Members}, retry.Sleep(ctx, l.updateDelay/2)
 }
 
 func (l fakeLedger) KeepAlive(context.Context, *apiv1.KeepAliveRequest) (*apiv1.KeepAliveResponse, error) {
@@ -62,7 +62,9 @@ func (l fakeLedger) KeepAlive(context.Context, *apiv1.KeepAliveRequest) (*apiv1.
 }
 
 func (l fakeLedger) Watch(ctx context.Context, _ *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
-	return errors.Join(retry.Sleep(ctx, l.updateDelay), stream.Send(&apiv1.WatchUpdate{Version: 2, Status: l.status}), retry.Sleep(ctx, time.Hour))
+	lagging := &apiv1.NetworkStatus{TimeMs: l.status.TimeMs - time.Hour.Milliseconds()/2, SealedRound: l.status.SealedRound / 2}
+	return errors.Join(stream.Send(&apiv1.WatchUpdate{Version: 2, Status: lagging}), retry.Sleep(ctx, l.updateDelay),
+		stream.Send(&apiv1.WatchUpdate{Version: 3, Status: l.status}), retry.Sleep(ctx, time.Hour))
 }
 
 // measureFirstKeepalive starts a relay whose view is an hour old, and returns the simulated time until a node has its keepalive.
