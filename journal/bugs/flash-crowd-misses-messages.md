@@ -20,5 +20,8 @@ Each row is one run on a busy machine, and none missed a message.
 | With the [fix for one-way partitions](one-way-partition-stalls-minority.md) | one-way | 1.4 s | 52 s |
 | The same | two-way | 0.1 s | 1.6 s |
 
-So a long stall needs no large network, only a one-way partition. The remaining one was not traced. It may be that of subscribers who reach no
-relay with their publisher, and whom the simulator's one-way connections fed until then.
+So a long stall needs no large network, only a one-way partition.
+
+**The remaining stall is no bug.** Three more runs, with the relays down for 50 s, missed no message. Two had such stalls, of up to 63 s, and one of these was traced. Its two stalled subscriptions and
+their publisher were on the minority side, where only one of the stream's five relays was attached. That relay was killed, so no path was left. They resumed through it 2 s and 13 s after
+its restart. The run's 31 other affected subscriptions had another relay on that side, and resumed within 1.7 s, but for one after 6 s. The ledger settled every epoch on time.
