@@ -348,3 +348,11 @@ A network has 5 ledger nodes, 14 honest relays, a sponsor daemon, 6 bursty publi
 and resume. Each ledger node has its own writers, readers and event watcher, which reach it during partitions. Writers resend and
 duplicate transactions. Deposits run out, and four relays file false flags. A second sponsor reports traffic that does not
 exist, so that the audit budget pays for juries.
+
+## Reports of `gaps` that were not traced
+
+Each appeared in one run.
+
+- Seed 626921849 with 50 faults: the whole ledger went down 0.3 s after a closure, and all three subscriptions ended with an uncertain gap. The relays may not have learned of the closure, which the check does not consider.
+- Seed 4, with five times the usual shared outages, all on old disks: a restore lost a move, and over the next 42 s two publishers started four runs with a possible gap. Relays of the lost route may never have
+  learned of it, and could then give no proof.

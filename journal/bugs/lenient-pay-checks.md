@@ -146,3 +146,17 @@ Both are now stricter.
   within three epochs, once, and for at most the time that it ran from one interval before the ledger's fault. `TestCarriedServiceAfterALongStopNeedsThatRelaysExcusedTime` has eight planted violations, of which seven passed before.
   The two older limits remain: the previous epoch's uncharged time includes stops, and the checker requires no refund.
 - internal/view/first_keepalive_test.go measures a return's first keepalive in simulated time. It fails with a probe of 30 s, without the early end of the query, and without the keepalive after an update.
+
+**Independent check of commit ee477d8.**
+
+| Subject | Planted fault that passed | Now |
+|---|---|---|
+| `unobserved_time` | A grace of carried service for an old disk, although the ledger's fault began 5 s after the stop | The fault must begin before the missed keepalive |
+| `unobserved_time` | Carried service in the next epoch, for time that was listed as unpaid, or as another relay's | `checkCarriedService` requires unexpired `undecided_ms` of the charge's relays |
+| The view's tests, which caught 8 of 11 | A keepalive after an update that still lags; a query that such an update ends | The fake ledger sends such an update first |
+
+The third fault that the view's tests pass is a lost wake-up between two adjacent statements, which delays a keepalive by at most an interval. `unobserved_time` still lets a ledger fault that ended up to a grace
+before a stop explain carried service, because the record does not show when the last election ended. Undecided time that is paid twice before its expiry passes `checkCarriedService`, and is left to `unobserved_time`.
+
+**Refunds.** No check required one, and the workload closed only empty deposits. It now closes a funded stream too. `refunds` lets each settlement keep only the pay for uncharged time of the last three epochs,
+and then requires the status `closed`. `linearizability` requires the amount in the sponsor's balance. `TestClosedStreamMustBeRefunded` has ten planted violations, and `make robustness-mutations` a ledger that never refunds.

@@ -36,3 +36,10 @@ meanwhile, and that has not rebooted, has those of a plain restart. Both count a
 **Changed test.** The history checker's `gaps` permitted no gap within a run, so it reported this one on seed 626921849, where four relays returned on old disks
 together. Had they confirmed a standby's run just before their kill, every party would have the same inputs. It now permits an uncertain gap that spans such a return, if a majority of
 the route is down or returning then. `TestGapWithinARunNeedsAnOldDiskAndALostMajority` holds the limits.
+
+**Independent check.** That permission was looser than the promise. It passed five planted gaps: after disjoint outages, after an outage that followed the redial, before the publisher's 5 s had passed, two for one
+return, and one twice. The majority must now be lost at one instant, each return explains one gap, and no gap may repeat between two deliveries. On real processes the stricter check reported a gap that the subscriber
+gave twice before commit 1c5a7f1.
+
+It also reported documented gaps that the wide period had covered by chance, or that the check had never permitted. So a move now counts like a return, as in docs/publisher.md. A relay also
+counts as not answering behind a half-open link, and for a grace after it joins the route.

@@ -42,6 +42,7 @@ var requiredCounts = []string{
 	"transactions: repeated submissions",
 	"access probes",
 	"fee probes",
+	"refunds",
 	"beacon key rotations",
 	"resumed subscriptions",
 	"restarts that permit no gap",

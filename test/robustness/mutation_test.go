@@ -23,6 +23,8 @@ var mutations = []struct {
 	// path is relative to internal/ledger. declarations are appended to the file.
 	path, original, replacement, declarations string
 	episodeNames                              string
+	// faultCount, unless 0, lengthens the run.
+	faultCount int
 	// secondPatch, if it has a path, removes another guard that alone would mask the bug.
 	secondPatch overlaytest.Patch
 	// expectedCheck must be among the checks that report the bug. A crash or a stall alone does not count.
@@ -82,6 +84,11 @@ var mutations = []struct {
 		episodeNames: "outage", expectedCheck: "unobserved_time",
 	},
 	{
+		name: "a closed stream keeps its deposit", path: "state/settlement.go",
+		original: "s.refundClosedStreams()", replacement: "",
+		episodeNames: "pause", faultCount: 20, expectedCheck: "refunds",
+	},
+	{
 		name: "a replaced publisher exits with 0", path: "../cli/publish.go",
 		original: "sender.Close()); err != nil {", replacement: "sender.Close()); err != nil && false {",
 		episodeNames: "outage", expectedCheck: "delivery",
@@ -137,7 +144,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 				return
 			}
 			details := map[string]string{}
-			for _, violation := range runEpisodes(t, buildBinary(t, "-overlay", addClockOverlay(t, overlayPaths)), planted.episodeNames, 6).violations {
+			for _, violation := range runEpisodes(t, buildBinary(t, "-overlay", addClockOverlay(t, overlayPaths)), planted.episodeNames, max(6, planted.faultCount)).violations {
 				details[violation.Check] = violation.Detail
 			}
 			for check, detail := range details {

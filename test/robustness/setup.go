@@ -25,7 +25,7 @@ const (
 	accountBalance = 1_000_001
 
 	// The counters of sponsorGroup are the sponsor's balance and then the funding of streams 1, 2 and so on.
-	sponsorGroup       = 0
+	sponsorGroup       = history.SponsorGroup
 	transferGroupCount = 2
 	accountsPerGroup   = 3
 

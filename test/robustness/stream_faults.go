@@ -260,11 +260,11 @@ func (f *streamInjector) closeStream(ctx context.Context) error {
 	defer close(startReading)
 	f.startSubscriber(ctx, s, subscriberOptions{startReading: startReading})
 	sleepFor(ctx, 2*time.Second)
-	if err := f.waitUntil(ctx, "every Subscribe has returned and the deposit is empty", recoveryTimeout, func() bool {
+	if err := f.waitUntil(ctx, "every Subscribe has returned and the stream has been charged", recoveryTimeout, func() bool {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		stored, err := f.ledger.GetStream(ctx, client.StreamID(s.id))
-		return err == nil && stored.GetDeposit() == 0 && f.pendingSubscriberCount.Load() == 0
+		return err == nil && stored.GetTotalPaid() > 0 && f.pendingSubscriberCount.Load() == 0
 	}); err != nil {
 		return err
 	}

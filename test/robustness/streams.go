@@ -31,8 +31,8 @@ var streamPlans = []struct {
 	{8, 4, history.StreamTerms{PayPerEpoch: 5_000, InitialFunding: 1_000_000}},
 	{2, 2, history.StreamTerms{PayPerEpoch: 997, InitialFunding: 1}},
 	{1, 1, history.StreamTerms{PayPerEpoch: 700, InitialFunding: 1_600}},
-	// These two are closed during a run. Their deposits are empty by then, so no refund changes the sponsor's balance.
-	{4, 2, history.StreamTerms{PayPerEpoch: 500, InitialFunding: 1}},
+	// These two are closed during a run. The first gets a refund, and the deposit of the second is empty by then.
+	{4, 2, history.StreamTerms{PayPerEpoch: 500, InitialFunding: 1_000_000}},
 	{1, 2, history.StreamTerms{PayPerEpoch: 500, InitialFunding: 1}},
 }
 

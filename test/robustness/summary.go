@@ -37,6 +37,7 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 		"subscriptions":                len(h.Subscriptions),
 		"beacon key rotations":         len(h.KeyRotations),
 		"settled epochs":               len(h.ListSettlements()),
+		"refunds":                      len(h.ListRefunds()),
 		"panels drawn":                 len(h.ListDraws()),
 		"damaged bytes of old history": len(h.Damages),
 		"restarts that permit no gap":  h.CountGaplessRestarts(),

@@ -37,6 +37,7 @@ var checks = []struct {
 	{"served_time", true, checkServedTime},
 	{"stopped_time", true, checkStoppedTime},
 	{"closed_streams", true, checkClosedStreams},
+	{"refunds", true, checkRefunds},
 	{"activation", true, checkActivation},
 	{"deductions", true, checkDeductions},
 	{"withholding", true, checkWithholding},

@@ -130,12 +130,20 @@ func checkLedgerOutages(h *History, report reportFunc) {
 // an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end, or
 // at the end of a closed stream that nobody could prove.
 func checkGaps(h *History, report reportFunc) {
-	canProveEnd := map[*PublisherRun]bool{}
+	canProveEnd, replacements := map[*PublisherRun]bool{}, map[string][]relayReplacement{}
 	for _, run := range h.PublisherRuns {
 		canProveEnd[run] = h.canProveEnd(run)
+		if run.Run == 0 {
+			replacements[run.Stream] = h.listReplacements(run.Stream)
+		}
 	}
 	for index, subscription := range h.Subscriptions {
-		for _, gap := range subscription.Gaps {
+		withinRun := &replacementGaps{history: h, subscription: subscription, unused: replacements[subscription.Stream]}
+		for gapIndex, gap := range subscription.Gaps {
+			if slices.ContainsFunc(subscription.Gaps[:gapIndex], func(earlier Gap) bool { earlier.At = gap.At; return earlier == gap }) {
+				report("subscription %d of %s got the gap %+v twice between two deliveries", index, subscription.Stream, gap)
+				continue
+			}
 			previous, nextRun := subscription.ResumedAfter, math.MaxInt
 			if gap.DeliveryCount > 0 {
 				previous = &subscription.Deliveries[gap.DeliveryCount-1]
@@ -144,7 +152,7 @@ func checkGaps(h *History, report reportFunc) {
 			if next := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Sequence > gap.Through }); next >= 0 {
 				nextRun = subscription.Deliveries[next].Run
 			}
-			isPermitted, wasFlushed := h.mayFollowForgottenTakeover(subscription, gap, previous), true
+			isPermitted, wasFlushed := false, true
 			for _, run := range h.PublisherRuns {
 				if run.Stream != subscription.Stream {
 					continue
@@ -157,7 +165,7 @@ func checkGaps(h *History, report reportFunc) {
 				isPermitted = isPermitted || isCrossed && isUnproven || resumesInRun && h.mayLackMajority(run, subscription.SubscribedAt)
 				wasFlushed = run.Flushed
 			}
-			if (!gap.IsUncertain || !isPermitted) && !h.isUnprovableEnd(subscription.Stream, gap) {
+			if (!gap.IsUncertain || !isPermitted && !withinRun.explainGap(gap, previous)) && !h.isUnprovableEnd(subscription.Stream, gap) {
 				report("subscription %d of %s got the gap %+v after %+v", index, subscription.Stream, gap, previous)
 			}
 		}

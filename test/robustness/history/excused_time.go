@@ -61,7 +61,8 @@ func (h *History) canPayExcusedTime(settlement *apiv1.Settlement, stream string,
 func (h *History) computeMaxExcusedTime(outage RelayOutage) (excused time.Duration) {
 	for _, fault := range h.Faults {
 		if strings.HasPrefix(fault.Kind, "ledger ") && fault.overlaps(h.widenByGrace(Interval{outage.Start, outage.Start})) {
-			if outage.HasOldDisk {
+			// The last keepalive's report may take an interval, and the next keepalive is missed after another.
+			if outage.HasOldDisk && fault.Start <= outage.Start+2*h.getPresenceInterval()+h.getRoundLength() {
 				return h.getGrace()
 			}
 			excused = max(excused, outage.Start-fault.Start+h.getPresenceInterval())

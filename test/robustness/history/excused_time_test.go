@@ -51,6 +51,7 @@ func TestCarriedServiceAfterALongStopNeedsThatRelaysExcusedTime(t *testing.T) {
 		"another relay":           {[]int{3}, 3, 2000, nil, true},
 		"another stream":          {[]int{3}, 1, 2000, func(h *History) { h.Routes[0].Stream = "other" }, true},
 		"no return":               {[]int{3}, 1, 2000, func(h *History) { h.RelayOutages[0].StoppedUntil = time.Hour }, true},
+		"fault after the stop":    {[]int{3}, 1, 2000, func(h *History) { setOldDisk(h); h.Faults[0].Interval = newInterval(8, 9) }, true},
 		"no ledger fault":         {[]int{3}, 1, 2000, func(h *History) { h.Faults = nil }, true},
 	} {
 		h := newExcusedTimeHistory()

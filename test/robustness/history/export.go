@@ -25,6 +25,8 @@ type Record struct {
 	// SealTimeMs is 0 for a record that seals no round.
 	SealTimeMs int64
 	Presence   *apiv1.Presence
+	// ClosedStreamID is 0 unless the transaction is a CloseStream.
+	ClosedStreamID uint32
 }
 
 // GetTransactionID identifies a transaction by its signature.
@@ -78,7 +80,7 @@ func parseRecord(encoded []byte) (Record, error) {
 	err := errors.Join(proto.Unmarshal(encoded, &stored), proto.Unmarshal(stored.GetEntry(), &entry),
 		proto.Unmarshal(stored.GetOutcome(), &outcome), proto.Unmarshal(entry.GetTransaction().GetBody(), &body))
 	record := Record{Code: outcome.GetResult().GetRejectionCode(), TopUp: body.GetTopUpStream(), Events: outcome.GetEvents(), SealTimeMs: entry.GetSealRound().GetTimeMs()}
-	record.Presence = entry.GetPresence()
+	record.Presence, record.ClosedStreamID = entry.GetPresence(), body.GetCloseStream().GetStreamId()
 	if transaction := entry.GetTransaction(); transaction != nil {
 		record.TransactionID, record.SignerKey, record.IsTransfer = GetTransactionID(transaction), transaction.GetSignerKey(), body.GetTransfer() != nil
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// MaxGroupSize is the most counters in one group.
 	MaxGroupSize = 8
+	// SponsorGroup has the sponsor's balance, which receives the refunds, as its first counter.
+	SponsorGroup = 0
 
 	// transferFee is burned for each transfer or top-up, also for a rejected one.
 	transferFee = 1
@@ -29,6 +31,10 @@ func stepModel(state, input, output any) (bool, any) {
 	values := state.(groupState)
 	if read, isRead := input.(CounterRead); isRead {
 		return values[read.Index] == read.Value, values
+	}
+	if refund, isRefund := input.(*apiv1.Movement); isRefund {
+		values[0] += refund.GetAmount()
+		return true, values
 	}
 	transfer := input.(Transfer)
 	if values[transfer.From.Index] < transferFee {
@@ -56,8 +62,37 @@ func (t Transaction) convertToOperation() porcupine.Operation {
 	return operation
 }
 
+// listRefundOperations orders each refund after the transactions that precede it in the export, and before those that follow it.
+func (h *History) listRefundOperations() (operations []porcupine.Operation) {
+	transactionsByID := map[string]Transaction{}
+	for _, transaction := range h.Transactions {
+		transactionsByID[transaction.ID] = transaction
+	}
+	var latestCall int64
+	for _, record := range h.Export {
+		if transaction, exists := transactionsByID[record.TransactionID]; exists {
+			submission := transaction.convertToOperation()
+			latestCall = max(latestCall, submission.Call)
+			for index := range operations {
+				operations[index].Return = max(operations[index].Call, min(operations[index].Return, submission.Return))
+			}
+		}
+		for _, refund := range record.listRefunds() {
+			operations = append(operations, porcupine.Operation{Input: refund, Call: latestCall, Return: math.MaxInt64})
+		}
+	}
+	return operations
+}
+
+// mayIncludeUnknownRefund reports whether read is of the sponsor's balance after a closure, in a run that ended without an export.
+func (h *History) mayIncludeUnknownRefund(read CounterRead) bool {
+	return h.Export == nil && read.Counter == Counter{Group: SponsorGroup} &&
+		slices.ContainsFunc(h.Faults, func(fault Fault) bool { return fault.Kind == "stream closed" && fault.Start <= read.End })
+}
+
 func checkLinearizability(h *History, report reportFunc) {
-	operations, reads := map[int][]porcupine.Operation{}, slices.Clone(h.CounterReads)
+	operations := map[int][]porcupine.Operation{SponsorGroup: h.listRefundOperations()}
+	reads := slices.DeleteFunc(slices.Clone(h.CounterReads), h.mayIncludeUnknownRefund)
 	for _, transaction := range h.Transactions {
 		operations[transaction.From.Group] = append(operations[transaction.From.Group], transaction.convertToOperation())
 		for _, attempt := range transaction.Attempts {

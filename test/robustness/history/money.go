@@ -106,7 +106,7 @@ func checkPayments(h *History, report reportFunc) {
 	}
 }
 
-// checkDeposits replays each stream's deposit from its initial funding, the top-ups and the charges.
+// checkDeposits replays each stream's deposit from its initial funding, the top-ups, the charges and the refunds.
 func checkDeposits(h *History, report reportFunc) {
 	deposits := map[uint32]uint64{}
 	for id, terms := range h.Streams {
@@ -124,6 +124,11 @@ func checkDeposits(h *History, report reportFunc) {
 						event.GetEpochSettled().GetEpoch(), charge, deposits[id], h.Streams[id].PayPerEpoch)
 				}
 				deposits[id] -= min(amount, deposits[id])
+			}
+			for _, refund := range record.listRefunds() { // One record can settle several epochs.
+				if refund.GetEpoch() == event.GetEpochSettled().GetEpoch() {
+					deposits[refund.GetSource().GetStreamId()] -= refund.GetAmount()
+				}
 			}
 		}
 	}

@@ -15,3 +15,29 @@ func TestLateRoundExplainsAPaidStopOnlyByItsDelay(t *testing.T) {
 	h.Export[1].SealTimeMs++
 	require.Equal(t, "late-round-lengthens-paid-stop", h.FindOpenBug("stopped_time"))
 }
+
+func TestLateRoundExplainsOneCarriedShareOfAStoppedRelay(t *testing.T) {
+	for name, planted := range map[string]struct {
+		epochs                []int
+		carriedMs             int64
+		hasFault, isExplained bool
+	}{
+		"within the grace": {[]int{2}, 5000, true, true},
+		"whole grace":      {[]int{2}, 6000, true, false},
+		"paid twice":       {[]int{2, 3}, 2000, true, false},
+		"no ledger fault":  {[]int{2}, 2000, false, false},
+	} {
+		h := newExcusedTimeHistory()
+		h.Final, h.RelayOutages[0].StoppedUntil = &FinalState{}, time.Hour
+		h.InitialStakes, h.ListSettlements()[0].Payments[0].UndecidedMs = map[uint32]uint64{1: 1}, 7000
+		if !planted.hasFault {
+			h.Faults = nil
+		}
+		for _, epoch := range planted.epochs {
+			charge := h.ListSettlements()[epoch-1].Charges[0]
+			charge.CarriedServiceMs, charge.RelayIds, charge.RelayAmounts = planted.carriedMs, []uint32{1}, []uint64{uint64(planted.carriedMs)}
+		}
+		require.NotEmpty(t, listViolations(h, checkServedTime), name)
+		require.Equal(t, planted.isExplained, h.FindOpenBug("served_time") != "", name)
+	}
+}

@@ -24,6 +24,7 @@ func (h *History) widenByGrace(period Interval) Interval {
 func checkServedTime(h *History, report reportFunc) {
 	checkEpochsWithoutService(h, report)
 	checkShares(h, report)
+	checkCarriedService(h, report)
 }
 
 // checkEpochsWithoutService requires that a relay earns nothing in an epoch throughout which its process was stopped, once the
