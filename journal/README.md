@@ -139,7 +139,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
-- [A member that never starts keeps later ones out of the beacon, so a minority's crash stops it](bugs/unstarted-member-costs-fault-tolerance.md)
 
 ### Not reproduced
 
@@ -444,6 +443,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
 - [`ledger salvage` fails on a full disk, and modifies the only copy](bugs/salvage-needs-writable-disk.md)
+- [`ledger salvage` fails on a write-protected directory](bugs/salvage-needs-write-permission.md)
 - [A subscriber gets the same possible gap several times](bugs/same-gap-reported-twice.md)
 - [A scrub stops at a record that no peer holds, and repairs nothing after it](bugs/scrub-stops-at-shared-damage.md)
 - [A subscriber never tries the second address of the issuers' host name](bugs/second-address-never-tried.md)
@@ -536,12 +536,14 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One unreadable block keeps a ledger node from ever starting](bugs/unreadable-block-stops-node.md)
 - [`ledger repair` cannot rewrite a record in an unreadable block](bugs/unreadable-block-stops-repair.md)
 - [One unreadable block makes `ledger salvage` recover nothing](bugs/unreadable-block-stops-salvage.md)
+- [`ledger repair` cannot read past an unreadable block of its source](bugs/unreadable-source-stops-repair.md)
 - [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [A relay whose WebSocket host name does not resolve is neither ejected nor suspended](bugs/unresolvable-websocket-url-stays-paid.md)
 - [A relay at an address to which nobody has a route is never accused, and is paid in full](bugs/unroutable-relay-is-paid.md)
 - [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 - [A relay that never ran sat in the jury pool](bugs/unseen-relay-in-jury-pool.md)
+- [A member that never starts keeps later ones out of the beacon, so a minority's crash stops it](bugs/unstarted-member-costs-fault-tolerance.md)
 - [A node that cannot write its membership file stays ready, so founders on old directories still fork](bugs/unwritable-membership-file-permits-fork.md)
 - [A transaction at the end of a ledger outage takes effect from its start](bugs/update-after-outage-is-backdated.md)
 - [`stream update` skips a named stream that is closed, and exits with 0](bugs/update-skips-closed-stream.md)
