@@ -176,10 +176,10 @@ class Network:
 
         threading.Thread(target=write_lines, daemon=True).start()
 
-    def start_subscribers(self, name: str, count: int, withholding_limit: int = 0, sends_reports: bool = False) -> None:
+    def start_subscribers(self, name: str, count: int, withholding_limit: int = 0, sends_reports: bool = False, subject_prefix: str = "account") -> None:
         url = self.run_command("stream", "url", name, "--sponsor-key", "sponsor.key")
         self.start_process(f"subscribers-{name}", "subscribe", "-url", url, "-count", count, "-limit", withholding_limit,
-                           f"-reports={sends_reports}", binary=self.tool)
+                           f"-reports={sends_reports}", "-subject", subject_prefix, binary=self.tool)
 
     def block_relay_port(self, relay_id: int, nft_action: str = "reject with tcp reset") -> None:
         """By default resets every connection to the relay. Its own connections, and so its keepalives, still pass. Needs nft."""

@@ -22,6 +22,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,6 +43,7 @@ const subscriberIP = "127.0.9.1"
 var (
 	streamURL         = flag.String("url", "", "URL of the stream")
 	subscriptionCount = flag.Int("count", 1, "number of subscriptions")
+	subjectPrefix     = flag.String("subject", "account", "prefix of the subject of each token")
 	withholdingLimit  = flag.Float64("limit", 0, "withholding limit of each account")
 	sendsReports      = flag.Bool("reports", false, "send loss reports also without a withholding limit")
 	usesWebSocket     = flag.Bool("websocket", false, "subscribe over WebSocket")
@@ -75,21 +77,29 @@ func requireValue[Value any](value Value, err error) Value {
 func runSubscriptions(ctx context.Context) {
 	source, secret := requireValue(subscriber.ParseSource(*streamURL)), bytes.TrimSpace(requireValue(os.ReadFile("token.secret")))
 	subscribers := subscriber.NewClient(subscriber.Config{Dial: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(subscriberIP)}}).DialContext})
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGINT) // The subscriptions then send their receipts, and release their tickets.
+	defer stop()
+	var readers sync.WaitGroup
 	for index := range *subscriptionCount {
-		go func() {
-			claims := issuer.Claims{Subject: fmt.Sprint("account", index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour), WithholdingLimit: *withholdingLimit}
+		readers.Go(func() {
+			claims := issuer.Claims{Subject: fmt.Sprint(*subjectPrefix, index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour), WithholdingLimit: *withholdingLimit}
 			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: *withholdingLimit == 0 && !*sendsReports}
 			request.UseWebSocket = *usesWebSocket
 			subscription := requireValue(subscribers.Subscribe(ctx, request))
+			defer subscription.Close()
 			for {
 				_, err := subscription.Next(ctx)
+				if ctx.Err() != nil {
+					return
+				}
 				if _, isGap := errors.AsType[*subscriber.GapError](err); !isGap {
 					checkError(err)
 				}
 			}
-		}()
+		})
 	}
-	select {}
+	readers.Wait()
+	subscribers.Close()
 }
 
 func runPublisher(ctx context.Context) {
