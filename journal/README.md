@@ -126,9 +126,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
+- [Accounts with a higher limit that subscribe late in an epoch void its receipts, so a dropper is paid](bugs/lowered-billed-weight-pays-dropper.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A consumer that resumes at a restarted relay gets no gap for a hidden run](bugs/resume-at-restarted-relay-hides-run.md)
