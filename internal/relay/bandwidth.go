@@ -17,13 +17,21 @@ var errNoBandwidth = newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "the stre
 // connections could take them.
 type liveDemand struct {
 	byteCount, subscriberCount int64
-	// timelyBytes counts the batches that were not late on arrival. It is the estimate for a stream without subscribers.
-	timelyBytes int64
+	// recentBytes counts each batch with the decay since its publication. It is the estimate for a stream without subscribers.
+	recentBytes int64
 }
 
-func (d liveDemand) getBytesPerSubscriber() int64 {
+func (d *liveDemand) recordBatch(size int, age time.Duration) {
+	d.recentBytes += int64(float64(size) * getRateDecay(age))
+}
+
+func getRateDecay(elapsed time.Duration) float64 {
+	return math.Exp(-max(0, elapsed.Seconds()) / byteRateWindow.Seconds())
+}
+
+func (d *liveDemand) getBytesPerSubscriber() int64 {
 	if d.subscriberCount == 0 {
-		return max(d.timelyBytes, d.byteCount)
+		return max(d.recentBytes, d.byteCount)
 	}
 	return d.byteCount / d.subscriberCount
 }
@@ -63,7 +71,7 @@ type bandwidthMeter struct {
 }
 
 func (m *bandwidthMeter) measureStreams(streams []*stream, now time.Time) {
-	decay := math.Exp(-max(0, now.Sub(m.measuredAt).Seconds()) / byteRateWindow.Seconds())
+	decay := getRateDecay(now.Sub(m.measuredAt))
 	next := bandwidthMeter{now, make(map[*stream][2]int64, len(streams)), make(map[protocol.StreamID]float64, len(streams))}
 	for _, st := range streams {
 		st.mutex.Lock()

@@ -62,6 +62,24 @@ func TestRateOfAStreamIsKnownBeforeItsFirstSubscriber(t *testing.T) {
 	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 250}))
 	publisher := f.startPublisher(0)
 	publisher.publishFrames(signBatches(publisher.run, 2, 10_000)...)
+	f.waitForMeasurement()
+	f.subscribeAt(0, nil).skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
+}
+
+func TestResendBeforeTheFirstSubscriberTakesLittleBandwidth(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 250}))
+	f.updateRoute(func(route *apiv1.StreamRoute) { route.DeadlineMs = time.Hour.Milliseconds() })
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	publisher.publishFrames(publisher.signOldBatches(20)...)
+	f.waitForMeasurement()
+	subscriber := f.subscribeAt(0, nil)
+	f.waitForMeasurement()
+	subscriber.expectIdle()
+}
+
+// waitForMeasurement connects only to another stream.
+func (f *fixture) waitForMeasurement() {
 	published := f.route
 	f.route = published.CloneVT()
 	f.route.StreamId++
@@ -70,5 +88,4 @@ func TestRateOfAStreamIsKnownBeforeItsFirstSubscriber(t *testing.T) {
 		f.waitForConnectionCheck()
 	}
 	f.route = published
-	f.subscribeAt(0, nil).skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
 }

@@ -136,9 +136,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 		}
 		if header.Type == wire.TypeBatch {
 			st.batchCount, st.batchBytes = st.batchCount+1, st.batchBytes+int64(len(frame))
-			if !isFrameLate(st.route.Load(), header, now) {
-				st.demand.timelyBytes += int64(len(frame))
-			}
+			st.demand.recordBatch(len(frame), now.Sub(header.GetPublishTime()))
 			st.server.receivedCount.Add(uint64(header.MessageCount))
 		}
 		if st.log.GetByteCount() != previousBytes {

@@ -23,7 +23,10 @@ kept all 20 subscribers and its whole pay.
 **Rejected** (by reading). Weighting each batch by the age of its publish time: a publisher could backdate a flood, and make the relay late for other streams. Counting the
 bytes written: they never exceed what the link carries.
 
-**Cost.** One lock of the stream for each subscriber at each check of the connections. A stream without subscribers counts only its timely batches. If they are all late, its first crowd is shed
+**Wrong guess.** A stream without subscribers first counted the batches that were not late. With a long deadline that is the whole resend
+(`TestResendBeforeTheFirstSubscriberTakesLittleBandwidth`).
+
+**Cost.** One lock of the stream for each subscriber at each check of the connections. A stream without subscribers weights its batches by their age. If they are backdated, its first crowd is shed
 within the meter's minute, as when a flood starts, and no longer at once. By reading, a resend after a partition still counts for the subscribers that stayed connected, because they are sent it.
 
 **Tests.** `TestResentHistoryTakesNoBandwidth`, `TestRateOfAStreamIsKnownBeforeItsFirstSubscriber` and `TestBackdatedBatchesTakeBandwidthDespiteNewModes` in internal/relay.
