@@ -77,6 +77,7 @@ func (s *Subscription) acceptBranches(relay *relayState, event *LinkEvent) {
 func (s *Subscription) backdateStart(batch *wire.Header) {
 	if mode := s.config.Mode; mode.Start == StartAfter && batch != nil && batch.MessageCount > 0 && batch.GetHead().Sequence >= mode.After {
 		s.start.owedSince = GetEarliest(s.start.owedSince, s.getLocalPublishTime(*batch))
+		s.start.isResumeDated = s.start.isResumeDated || batch.FirstSequence <= mode.After
 		s.start.precedesKeyChange = s.start.precedesKeyChange || batch.HasReplacedKey
 	}
 }

@@ -19,11 +19,20 @@ type branchPoll struct {
 	expiresAt time.Time
 }
 
-// maintainBranchPoll asks every backup once within the retention time.
+// needsResumeDate is true while a resumed subscription cannot tell which branches precede its start.
+func (s *Subscription) needsResumeDate() bool {
+	return s.config.Mode.After > 0 && s.start.isFixed && !s.start.isResumeDated
+}
+
+// maintainBranchPoll asks every backup once within the retention time. The first round has no delays while needsResumeDate holds.
 func (s *Subscription) maintainBranchPoll() {
 	poll, backups := &s.branchPoll, s.route.Relays[1:]
 	if poll.relay != nil && s.pollDeadline(poll.expiresAt) {
 		s.closeBranchPoll()
+	}
+	for s.needsResumeDate() && poll.relay == nil && poll.count < len(backups) && findOpenRelay(s.relays) != nil {
+		s.requestBranches(findRelay(s.relays, backups[poll.count]))
+		poll.count++
 	}
 	if poll.relay != nil || !s.start.isFixed || len(backups) == 0 || !s.pollDeadline(poll.dueAt) {
 		return

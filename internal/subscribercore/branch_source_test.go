@@ -38,6 +38,19 @@ func (m *model) startStandby() (superseded *run, mode Mode) {
 
 func TestBranchSourceScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
+		"branch_after_a_message_that_only_a_backup_retains": func(_ *testing.T, m *model) {
+			superseded, mode := m.startStandby()
+			hidden := m.hideBatches(superseded)
+			m.advance(time.Minute)
+			for _, relay := range m.relays {
+				relay.branches = []wire.Header{hidden}
+			}
+			m.relays[0].retainedAfter, m.relays[1].retainedAfter = mode.After, mode.After
+			m.relays[2].setBehavior(behavior{isDown: true})
+			m.subscribe(Config{Mode: mode})
+			m.advance(time.Second)
+			m.requireOneGapAround(hidden)
+		},
 		"branch_is_a_last_head": func(_ *testing.T, m *model) {
 			hidden := m.subscribeAboveHiddenRun(Config{})
 			m.closeStreamBeside(LinkEvent{IsFinal: true, Header: hidden})

@@ -21,6 +21,8 @@ type startState struct {
 	fixedAt    time.Time
 	// owedSince is the publish time from which every message is delivered or reported. It is at most fixedAt.
 	owedSince time.Time
+	// isResumeDated means that owedSince covers the batch of the message Mode.After.
+	isResumeDated bool
 	// precedesKeyChange means that the replaced publisher key was the current one after owedSince.
 	precedesKeyChange bool
 	// unreportedUntil ends the runs before the start, until a gap has covered them. A publisher of such a run may still

@@ -1,6 +1,6 @@
 # A consumer that resumes at a restarted relay gets no gap for a hidden run
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the delivery, on real processes.
 
@@ -18,6 +18,10 @@ without that message sends no proof, and a repair asks for none. `recordBranch` 
 The first poll would correct that, after 150 to 300 s with five relays and the default epoch. A closure before it ends the polls, and a last answer has the branches but no `after_proof`.
 A consumer that exits before it, and resumes after a later message, never gets the gap either. A relay that has joined since the message's run lacks it too.
 
-**Not tried.** Polling the backups at once, until one supplies `after_proof`, when the primary has none.
+**Fix.** Until a relay has dated the resumed message, the first round of polls has no delays (`needsResumeDate`, internal/subscribercore/branch_poll.go, and its port).
 
-**Test.** test/reproductions/clients/resume-at-restarted-relay-hides-run.sh.
+**Cost.** A subscription that resumes after a message which no relay retains connects once to each backup, one at a time.
+
+**Limit** (by reading). The gap follows the start by one handshake for each backup asked, and by 15 s for each frozen one. An exit or a closure in that time still precedes it.
+
+**Test.** `branch_after_a_message_that_only_a_backup_retains` of `TestBranchSourceScenarios` in internal/subscribercore, whose vector the port replays.

@@ -67,6 +67,7 @@ function backdateStart(core: Core, batch: Header): void {
   const { after } = core.config.mode;
   if (after === undefined || batch.messageCount === 0 || getHead(batch).sequence < after) return;
   core.start.owedSince = Math.min(core.start.owedSince, getLocalPublishTime(core, batch));
+  core.start.isResumeDated ||= batch.firstSequence <= after;
   core.start.precedesKeyChange ||= batch.hasReplacedKey === true;
 }
 

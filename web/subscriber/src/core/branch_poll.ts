@@ -22,17 +22,25 @@ export function restartBranchPollTimer(core: Core): void {
   core.branchPoll.expiresAt = core.now + maxTimeoutFactor * defaultConnectTimeout;
 }
 
-/** Asks every backup once within the retention time. */
+/** True while a resumed subscription cannot tell which branches precede its start. */
+function needsResumeDate({ config, start }: Core): boolean {
+  return (config.mode.after ?? 0n) > 0n && start.isFixed && !start.isResumeDated;
+}
+
+function pollNextBackup(core: Core): void {
+  const relayId = core.route.relays[1 + (core.branchPoll.count++ % (core.relays.length - 1))];
+  requestBranches(core, core.relays.find(({ id }) => id === relayId)!);
+}
+
+/** Asks every backup once within the retention time. The first round has no delays while needsResumeDate holds. */
 export function maintainBranchPoll(core: Core): void {
   const poll = core.branchPoll;
   const backupCount = core.relays.length - 1;
   if (poll.relay && core.pollDeadline(poll.expiresAt)) closeBranchPoll(core);
+  while (needsResumeDate(core) && !poll.relay && poll.count < backupCount && core.hasOpenLink) pollNextBackup(core);
   if (poll.relay || !core.start.isFixed || backupCount === 0 || !core.pollDeadline(poll.dueAt)) return;
   // Without an open link the search for a feed dials the backups.
-  if (poll.dueAt !== distantPast && core.hasOpenLink) {
-    const relayId = core.route.relays[1 + (poll.count++ % backupCount)];
-    requestBranches(core, core.relays.find(({ id }) => id === relayId)!);
-  }
+  if (poll.dueAt !== distantPast && core.hasOpenLink) pollNextBackup(core);
   poll.dueAt = core.now + core.addJitter(getRetentionTime(core.timing.epochLength) / backupCount);
   core.pollDeadline(poll.dueAt);
 }

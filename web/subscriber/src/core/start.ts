@@ -24,6 +24,8 @@ export class StartState {
   fixedAt = distantFuture;
   /** The publish time from which every message is delivered or reported. It is at most fixedAt. */
   owedSince = distantFuture;
+  /** owedSince covers the batch of the message mode.after. */
+  isResumeDated = false;
   /** The replaced publisher key was the current one after owedSince. */
   precedesKeyChange = false;
   /**
