@@ -133,7 +133,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A consumer that resumes at a restarted relay gets no gap for a hidden run](bugs/resume-at-restarted-relay-hides-run.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -427,6 +426,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The warning of a restore or fork is plain text in a JSON log](bugs/restore-warning-ignores-log-format.md)
 - [After a restore on new addresses, clients replace `members` with the dead addresses](bugs/restored-addresses-forgotten.md)
 - [A restricted sponsor's sentinel address halved the juries' budget](bugs/restricted-sentinel-cuts-budget.md)
+- [A consumer that resumes at a restarted relay gets no gap for a hidden run](bugs/resume-at-restarted-relay-hides-run.md)
 - [A resumed devnet says that it is ready, and refuses every subscription](bugs/resumed-devnet-delivers-nothing.md)
 - [A resumed leader dates a seal inside the outage](bugs/resumed-leader-seals-inside-outage.md)
 - [A replaced publisher that resumes takes the newer streams from its standby](bugs/resumed-publisher-takes-new-stream.md)
