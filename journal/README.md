@@ -130,6 +130,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [After a stream's rate rises, the sentinel stops sampling its dropper](bugs/rate-rise-stops-sentinel-samples.md)
 - [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
