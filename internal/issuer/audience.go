@@ -72,7 +72,7 @@ type claimedTime struct {
 	epoch        protocol.Epoch
 	durationMs   int64
 	receiptCount uint8
-	// billedWeight is that of the lease at the epoch's last tick that counted it, or 0.
+	// billedWeight is the greatest with which a tick of the epoch counted the lease, as in the peak load, or 0.
 	billedWeight float32
 }
 

@@ -44,7 +44,8 @@ func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch) {
 	t.visitAudiences(func(a *audience) {
 		for _, held := range a.leases {
-			held.openClaims(epoch).billedWeight = float32(held.billedWeight)
+			claimed := held.openClaims(epoch)
+			claimed.billedWeight = max(claimed.billedWeight, float32(held.billedWeight))
 		}
 	})
 }

@@ -36,16 +36,18 @@ func TestSubscriptionsBetweenTwoTicksClaimAnOutageOnce(t *testing.T) {
 }
 
 func TestReceiptHasTheWeightThatItsEpochCounted(t *testing.T) {
-	f := newClaimFixture(t)
-	held := f.audiences.audiences[1].leases[f.request.subscriber]
-	other := f.audiences.newRequest(1, 1e9)
-	other.keyedSlot = 0
-	f.audiences.requireLease(other)
-	held.billedWeight, f.audiences.audiences[1].leases[other.subscriber].billedWeight = 0.25, 1
-	f.runTicks(2*traffic.TicksPerEpoch + 1)
-	held.billedWeight = 1
-	f.runTicks(1)
-	holder, err := f.audiences.claimTime(f.newOutageReceipt(time.Minute, time.Second), f.request.subscriber, testEpochLength)
-	require.NoError(t, err)
-	require.InDelta(t, 0.25, holder.billedWeight, 0)
+	for _, c := range []struct{ firstWeight, lastWeight, laterWeight, expectedWeight float64 }{{0.25, 0.25, 1, 0.25}, {1, 0.25, 0.25, 1}, {0.25, 1, 1, 1}} {
+		f := newClaimFixture(t)
+		held := f.audiences.audiences[1].leases[f.request.subscriber]
+		f.runTicks(traffic.TicksPerEpoch - 1)
+		held.billedWeight = c.firstWeight
+		f.runTicks(10)
+		held.billedWeight = c.lastWeight
+		f.runTicks(12)
+		held.billedWeight = c.laterWeight
+		f.runTicks(1)
+		holder, err := f.audiences.claimTime(f.newOutageReceipt(time.Minute, time.Second), f.request.subscriber, testEpochLength)
+		require.NoError(t, err)
+		require.InDelta(t, c.expectedWeight, holder.billedWeight, 0, "%+v", c)
+	}
 }

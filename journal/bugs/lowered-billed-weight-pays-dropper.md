@@ -1,6 +1,6 @@
 # Accounts with a higher limit that subscribe late in an epoch void its receipts, so a dropper is paid
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [changed-billed-weight-multiplies-loss](changed-billed-weight-multiplies-loss.md).
 
@@ -13,4 +13,8 @@ Without the new accounts they withhold 18,990.
 **Cause** (read). The new median lowers the weight of the first accounts from 1 to 0.04 (`weighBilledLeases`, internal/issuer/billed_weight.go). `recordBilledWeights` gives their
 receipts the weight of the epoch's last tick, while `measurePeaks` divides by the greatest load of any tick, which counted them with 1. The claim is a 25th of the loss.
 
-**Test.** test/reproductions/core/lowered-billed-weight-pays-dropper.sh.
+**Fix.** A receipt has the greatest weight that a tick of its epoch counted, as the peak load has.
+
+**Cost.** If one account's weight falls in an epoch while another's rises, their shares can add up to more than the peak.
+
+**Test.** `TestReceiptHasTheWeightThatItsEpochCounted` in internal/issuer.
