@@ -126,7 +126,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
-- [Accounts with a higher limit that subscribe late in an epoch void its receipts, so a dropper is paid](bugs/lowered-billed-weight-pays-dropper.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -318,6 +317,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A sorted list of over 500 streams can omit one](bugs/long-sorted-list-omits-stream.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [The tests of relays that lie were deleted](bugs/lost-lying-relay-tests.md)
+- [Accounts with a higher limit that subscribe late in an epoch void its receipts, so a dropper is paid](bugs/lowered-billed-weight-pays-dropper.md)
 - [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
 - [A suspended relay lifted its own suspension](bugs/maintenance-lifts-suspension.md)
 - [A maintenance during an issuer's outage burns pay for time that is already unpaid](bugs/maintenance-without-issuer-burns-pay.md)
