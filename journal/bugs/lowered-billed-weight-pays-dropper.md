@@ -8,7 +8,7 @@ Status: fixed
 
 **Symptom.** Such a relay omits 30% of the batches of a stream with 100 billed accounts. In the last 15% of an epoch, 120 accounts with 50 times their limit subscribe to another
 stream of the sponsor, and the relay omits 30% of theirs too. Receipts withhold 0 of that epoch's 20,000 in two runs, and over 17,500 of the epochs before and after it.
-Without the new accounts they withhold 18,990.
+Without the new accounts they withhold 18,990. The second release has the fault too.
 
 **Cause** (read). The new median lowers the weight of the first accounts from 1 to 0.04 (`weighBilledLeases`, internal/issuer/billed_weight.go). `recordBilledWeights` gives their
 receipts the weight of the epoch's last tick, while `measurePeaks` divides by the greatest load of any tick, which counted them with 1. The claim is a 25th of the loss.
