@@ -102,7 +102,7 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 				return nil
 			}
 			if st.stored.run != st.log.GetRun() { // After a crash the relay would deny this run, so it confirms nothing.
-				ack.GapEnd = ack.Head
+				ack.GapEnd, st.isConfirmationWithheld = ack.Head, true
 			}
 		}
 		ack.Stalled, ack.Backpressure, ack.Witness, ack.MayHaveForgotten = st.isStalled, st.laggingCount > 0, st.isWitness, st.mayHaveForgotten

@@ -194,9 +194,10 @@ func (s *Server) maintainRunFile() {
 		}
 		for st, state := range states {
 			st.mutex.Lock()
-			if st.stored = state; s.runFile.isOverdue.Load() && st.publisher != nil {
-				st.publisher.postAck(st.id) // The last one withheld the confirmation.
+			if st.stored = state; st.isConfirmationWithheld && st.publisher != nil {
+				st.publisher.postAck(st.id)
 			}
+			st.isConfirmationWithheld = false
 			st.mutex.Unlock()
 		}
 		s.runFile.isOverdue.Store(false)

@@ -129,10 +129,25 @@ func TestRestoredHeadIsMarkedUntilAPublisherSendsAFrame(t *testing.T) {
 
 func TestRelayWithAStalledDiskFollowsARunAndConfirmsItOnceStored(t *testing.T) {
 	t.Parallel()
+	requireConfirmationAfterStall(t, func(*fixture) {})
+}
+
+func TestRelayConfirmsTheRunOfAStreamAssignedDuringADiskStall(t *testing.T) {
+	t.Parallel()
+	requireConfirmationAfterStall(t, func(f *fixture) {
+		publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+		publisher.publishFrames(signBatches(publisher.run, 1, 20)...)
+		publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetGapEnd() != 0 })
+		f.updateRoute(func(route *apiv1.StreamRoute) { route.Name += "-replaced" })
+	})
+}
+
+func requireConfirmationAfterStall(t *testing.T, runDuringStall func(*fixture)) {
 	path, isReleased := filepath.Join(t.TempDir(), "runs.json"), make(chan struct{})
 	f := newFixture(t, 1, func(config *fixtureConfig) { config.RunFile = path; config.DelayRunFileWrites(isReleased) })
 	releaseDisk := sync.OnceFunc(func() { close(isReleased) })
 	t.Cleanup(releaseDisk)
+	runDuringStall(f)
 	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
 	batches := signBatches(publisher.run, 2, 20)
 	publisher.publishFrames(batches...)

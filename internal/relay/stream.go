@@ -75,6 +75,8 @@ type stream struct {
 	isHeadRestored bool
 	// stored is what the run file says of the stream.
 	stored runState
+	// isConfirmationWithheld is true if an acknowledgement since the last write confirmed nothing, because the run is unstored.
+	isConfirmationWithheld bool
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
 
