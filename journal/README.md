@@ -207,6 +207,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`subscribe` retries for ever when its token file is deleted](bugs/deleted-token-file-never-denied.md)
 - [A silent relay stays when a watched stream loses its last subscriber](bugs/departed-subscriber-voids-silence-watch.md)
 - [Idle anonymous connections stop a ledger node that has 1,024 descriptors](bugs/descriptor-limit-stops-ledger.md)
+- [A relay does not confirm a new run after its disk has recovered](bugs/disk-stall-withholds-confirmation.md)
 - [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
 - [Under rules 1, a dry run passes for a closed name that the import rejects](bugs/dry-run-ignores-rules-1.md)
 - [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)
