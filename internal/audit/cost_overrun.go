@@ -5,20 +5,25 @@ import "math"
 // costOverrun measures by how much a sampler's samples exceed their estimate, which assumes a relay that delivers at the
 // reported rate. A failure adds pings, redials and controls, and a burst adds deliveries.
 type costOverrun struct {
-	// estimatedMessages and chargedMessages are sums over the ended samples, in which earlier ones decay.
-	estimatedMessages, chargedMessages float64
+	// Both are sums over the ended samples, in which earlier ones decay.
+	excessMessages, sampleCount float64
 }
 
 // addSample forgets at the rate at which the samples spend capacityMessages.
 func (o *costOverrun) addSample(sample *Sample, capacityMessages float64) {
 	decay := math.Exp(-sample.cost.messages / max(1, capacityMessages))
-	o.estimatedMessages = decay*o.estimatedMessages + sample.window.estimateCost().messages
-	o.chargedMessages = decay*o.chargedMessages + sample.cost.messages
+	o.excessMessages = decay*o.excessMessages + sample.cost.messages - sample.window.estimateCost().messages
+	o.sampleCount = decay*o.sampleCount + 1
 }
 
-// getFactor is at least 1, because a burst may follow any number of cheap samples.
-func (o *costOverrun) getFactor() float64 {
-	return max(1, o.chargedMessages/max(1, o.estimatedMessages))
+// getReservedCost adds the mean overrun to the estimate. It never lowers it, because a burst may follow any number of
+// cheap samples. A relay's only running sample reserves just its estimate, because only a sample corrects the mean.
+func (s *sampler) getReservedCost(planned window) cost {
+	reserved := planned.estimateCost()
+	if s.suspect.runningCount > 0 {
+		reserved.add(planned.estimateCost(), max(0, s.overrun.excessMessages)/max(1, s.overrun.sampleCount)/max(1, reserved.messages))
+	}
+	return reserved
 }
 
 // failureMessages is what a failed sample adds: a ping or a redial, and the controls.

@@ -205,7 +205,7 @@ func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
 
 func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, samplesPerS float64) {
 	audited, stream := due.suspect, planned.order.Stream
-	reservation := due.overrun.getFactor() * audited.budget.getShare(planned.order.window.estimateCost())
+	reservation := audited.budget.getShare(due.getReservedCost(planned.order.window))
 	if planned.ticket.Credential == nil || reservation+e.getFailureReserve(audited.budget) > audited.budget.refill(now) || !audited.hasStream(stream) {
 		return
 	}

@@ -1,6 +1,6 @@
 # After a stream's rate rises, the sentinel stops sampling its dropper
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the audit and the court.
 
@@ -15,4 +15,9 @@ then complaints but no sample. At a constant high rate it is ejected after 0.6 e
 estimate for the new rate by that `costOverrun` factor, which exceeds the whole budget. Only an ended sample lowers the factor, and none opens any more.
 Each loss report renews the suspect, and so keeps the factor.
 
-**Test.** test/reproductions/core/rate-rise-stops-sentinel-samples.sh.
+**Fix.** The reservation adds the mean excess of a sample, in messages, and no longer multiplies. A relay with no running sample reserves only the estimate, so that a later sample can
+always correct the mean. Three runs then took 1.5, 2.3 and 2.5 epochs.
+
+**Cost.** One sample of each suspect can overdraw the budget. The shipped scenarios' share of audit traffic was not measured again.
+
+**Test.** `TestOverrunAtAnOutdatedRateLeavesLaterSamplesAffordable` in internal/audit.
