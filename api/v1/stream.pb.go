@@ -300,8 +300,10 @@ type SetMode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         Start                  `protobuf:"varint,1,opt,name=start,proto3,enum=streamjury.v1.Start" json:"start,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The message after which the application has resumed its subscription, or 0. It selects SubscribeAck.after_proof.
+	ResumedSequence uint64 `protobuf:"varint,3,opt,name=resumed_sequence,json=resumedSequence,proto3" json:"resumed_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetMode) Reset() {
@@ -348,6 +350,13 @@ func (x *SetMode) GetAfterSequence() uint64 {
 	return 0
 }
 
+func (x *SetMode) GetResumedSequence() uint64 {
+	if x != nil {
+		return x.ResumedSequence
+	}
+	return 0
+}
+
 // SubscribeAck answers Subscribe and SetMode. The frames behind it belong to the new mode.
 type SubscribeAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +374,7 @@ type SubscribeAck struct {
 	HeadRestored bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
 	// With START_REPAIR_ONLY: the proofs that a live feed gets as Status.branch_proof. At most 16.
 	BranchProofs [][]byte `protobuf:"bytes,7,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
-	// The head proof of the batch that has the message SetMode.after_sequence, if the relay retains it. Its publish time
+	// The head proof of the batch that has the message SetMode.resumed_sequence, if the relay retains it. Its publish time
 	// dates the start of a resumed subscription. A subscriber ignores an invalid one.
 	AfterProof    []byte `protobuf:"bytes,8,opt,name=after_proof,json=afterProof,proto3" json:"after_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1448,10 +1457,11 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04mode\x18\x03 \x01(\v2\x16.streamjury.v1.SetModeR\x04mode\x12\x1d\n" +
 	"\n" +
 	"head_proof\x18\x04 \x01(\fR\theadProof\x12\x1c\n" +
-	"\tredundant\x18\x05 \x01(\bR\tredundant\"\\\n" +
+	"\tredundant\x18\x05 \x01(\bR\tredundant\"\x87\x01\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xa5\x02\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
+	"\x10resumed_sequence\x18\x03 \x01(\x04R\x0fresumedSequence\"\xa5\x02\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +

@@ -77,6 +77,7 @@ func (m *SetMode) CloneVT() *SetMode {
 	r := new(SetMode)
 	r.Start = m.Start
 	r.AfterSequence = m.AfterSequence
+	r.ResumedSequence = m.ResumedSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -534,6 +535,9 @@ func (this *SetMode) EqualVT(that *SetMode) bool {
 		return false
 	}
 	if this.AfterSequence != that.AfterSequence {
+		return false
+	}
+	if this.ResumedSequence != that.ResumedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1154,6 +1158,11 @@ func (m *SetMode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedSequence))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
@@ -2149,6 +2158,9 @@ func (m *SetMode) SizeVT() (n int) {
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
 	}
+	if m.ResumedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumedSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2864,6 +2876,25 @@ func (m *SetMode) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedSequence", wireType)
+			}
+			m.ResumedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

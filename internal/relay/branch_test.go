@@ -125,9 +125,9 @@ func TestAcknowledgementProvesTheResumedMessage(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	batches := f.startPublisher(0).publishBatches(3)
-	require.EqualValues(t, wire.NewHeadProof(batches[1]), f.subscribeAt(0, startAfter(base+2)).ack.GetAfterProof())
+	require.EqualValues(t, wire.NewHeadProof(batches[1]), f.subscribeAt(0, &apiv1.SetMode{ResumedSequence: uint64(base + 2)}).ack.GetAfterProof())
 	for _, absent := range []protocol.Sequence{0, base, base + 4} {
-		require.Empty(t, f.subscribeAt(0, startAfter(absent)).ack.GetAfterProof())
+		require.Empty(t, f.subscribeAt(0, &apiv1.SetMode{ResumedSequence: uint64(absent)}).ack.GetAfterProof())
 	}
 }
 

@@ -62,23 +62,44 @@ func (s *Subscription) acceptBranches(relay *relayState, event *LinkEvent) {
 	s.backdateStart(event.AfterBatch)
 	isLastAnswer := s.isLastAnswer(relay, event)
 	if isLastAnswer || s.order.sharesGeneration(&event.Header) {
-		s.recordBranch(event.Header)
+		s.recordBranch(relay, event.Header)
 	}
 	if event.Kind == LinkClosed && !isLastAnswer {
 		return // The link may verify with a publisher key that was replaced before the closure.
 	}
 	for _, branch := range event.Branches {
-		s.acceptBranch(branch)
+		s.acceptBranch(relay, branch)
 	}
 }
 
 // backdateStart dates a resumed subscription by the earliest known batch from Mode.After on, because its consumer has been
 // subscribed since that message.
 func (s *Subscription) backdateStart(batch *wire.Header) {
-	if mode := s.config.Mode; mode.Start == StartAfter && batch != nil && batch.MessageCount > 0 && batch.GetHead().Sequence >= mode.After {
-		s.start.owedSince = GetEarliest(s.start.owedSince, s.getLocalPublishTime(*batch))
-		s.start.isResumeDated = s.start.isResumeDated || batch.FirstSequence <= mode.After
-		s.start.precedesKeyChange = s.start.precedesKeyChange || batch.HasReplacedKey
+	mode, start := s.config.Mode, &s.start
+	if mode.Start != StartAfter || batch == nil || batch.MessageCount == 0 || batch.GetHead().Sequence < mode.After {
+		return
+	}
+	start.isResumeDated = start.isResumeDated || batch.FirstSequence <= mode.After
+	if s.followsStart(*batch) && (start.precedesKeyChange || !batch.HasReplacedKey) {
+		return
+	}
+	start.owedSince = GetEarliest(start.owedSince, s.getLocalPublishTime(*batch))
+	start.precedesKeyChange = start.precedesKeyChange || batch.HasReplacedKey
+	for _, relay := range s.relays {
+		branches := relay.earlyBranches
+		relay.earlyBranches = nil
+		for _, branch := range branches {
+			s.recordBranch(relay, branch)
+		}
+	}
+}
+
+func (r *relayState) keepEarlyBranch(branch wire.Header) {
+	index := slices.IndexFunc(r.earlyBranches, func(other wire.Header) bool { return other.GetRun() == branch.GetRun() })
+	if index < 0 && len(r.earlyBranches) < maxRunChanges {
+		r.earlyBranches = append(r.earlyBranches, branch)
+	} else if index >= 0 && branch.IsAfter(r.earlyBranches[index]) {
+		r.earlyBranches[index] = branch
 	}
 }
 
@@ -97,10 +118,16 @@ func (o *orderState) sharesGeneration(header *wire.Header) bool {
 }
 
 // recordBranch ignores a branch that ended before the subscription's start, and one of a key that was replaced before it.
-func (s *Subscription) recordBranch(branch wire.Header) (isRecorded bool) {
+func (s *Subscription) recordBranch(relay *relayState, branch wire.Header) (isRecorded bool) {
 	last, mode, state := branch.GetHead(), s.config.Mode, &s.order.branches
 	isOwed := s.followsStart(branch) || mode.Start == StartAfter && last.Sequence > mode.After
-	if !isOwed || branch.HasReplacedKey && !s.start.precedesKeyChange || last.Sequence <= state.reportedUntil {
+	if last.Sequence <= state.reportedUntil {
+		return false
+	}
+	if !isOwed || branch.HasReplacedKey && !s.start.precedesKeyChange {
+		if mode.Start == StartAfter {
+			relay.keepEarlyBranch(branch)
+		}
 		return false
 	}
 	if branch.MessageCount == 0 && branch.IsPreviousUncertain {
@@ -121,9 +148,9 @@ func (s *Subscription) recordBranch(branch wire.Header) (isRecorded bool) {
 }
 
 // acceptBranch repairs up to a branch above the head, unless the thief of a replaced key could have signed it.
-func (s *Subscription) acceptBranch(branch wire.Header) {
+func (s *Subscription) acceptBranch(relay *relayState, branch wire.Header) {
 	switch last := branch.GetHead().Sequence; {
-	case !s.recordBranch(branch), last <= s.GetHead(), branch.HasReplacedKey:
+	case !s.recordBranch(relay, branch), last <= s.GetHead(), branch.HasReplacedKey:
 	case branch.RunID.IsMinority(): // The relays go on confirming the present run, so the head must stay in it.
 		s.reportBranch(getGenerationEnd(last))
 	default:

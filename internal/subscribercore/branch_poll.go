@@ -47,7 +47,7 @@ func (s *Subscription) maintainBranchPoll() {
 
 // requestBranches does nothing for a live feed, which carries the branches.
 func (s *Subscription) requestBranches(relay *relayState) {
-	poll, mode := &s.branchPoll, Mode{Start: StartRepairOnly, After: s.config.Mode.After}
+	poll, mode := &s.branchPoll, Mode{Start: StartRepairOnly}
 	if relay.link == nil {
 		poll.relay, poll.expiresAt = relay, s.now.Add(branchPollTimeout)
 		s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})

@@ -36,6 +36,17 @@ func (m *model) startStandby() (superseded *run, mode Mode) {
 	return superseded, Mode{Start: StartAfter, After: m.getHead()}
 }
 
+// resumeBeforeHiddenBatches resumes after a message that only the last relay retains.
+func (m *model) resumeBeforeHiddenBatches() (hidden wire.Header) {
+	superseded, mode := m.startStandby()
+	for _, relay := range m.relays[:len(m.relays)-1] {
+		relay.retainedAfter = mode.After
+	}
+	hidden = m.hideBatches(superseded)
+	m.subscribe(Config{Mode: mode})
+	return hidden
+}
+
 func TestBranchSourceScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"branch_after_a_message_that_only_a_backup_retains": func(_ *testing.T, m *model) {
@@ -121,6 +132,44 @@ func TestBranchSourceScenarios(t *testing.T) {
 			m.subscribe(Config{Mode: mode})
 			m.announceBranches(hidden)
 			m.requireOneGapAround(hidden)
+		},
+		"resume_is_dated_by_the_last_backup": func(_ *testing.T, m *model) {
+			hidden := m.resumeBeforeHiddenBatches()
+			m.relays[1].setBehavior(behavior{isDown: true})
+			m.announceBranches(hidden)
+			m.advance(time.Second)
+			m.requireOneGapAround(hidden)
+		},
+		"resume_is_dated_at_the_closure": func(_ *testing.T, m *model) {
+			hidden := m.resumeBeforeHiddenBatches()
+			m.relays[0].leaveStream(LinkEvent{Branches: []wire.Header{hidden}})
+			m.leaveStream(m.relays[1:], m.latest)
+			m.relays[len(m.relays)-1].handshakeDelay = time.Second
+			m.sendFinalRoute()
+			m.advance(drainTimeout)
+			m.requireOneGapAround(hidden)
+		},
+		"resume_is_dated_by_a_live_backup": func(_ *testing.T, m *model) {
+			hidden := m.resumeBeforeHiddenBatches()
+			m.publishBatches(2, time.Second)
+			for _, relay := range m.relays[:len(m.relays)-1] {
+				relay.setBehavior(behavior{isDown: true})
+			}
+			m.publishBatches(2, time.Second)
+			m.relays[len(m.relays)-1].sendLive(LinkEvent{Kind: LinkStatus, Branches: []wire.Header{hidden}})
+			m.advance(time.Second)
+			m.requireOneGapAround(hidden)
+		},
+		"resume_without_a_date_polls_each_backup_once": func(t *testing.T, m *model) {
+			_, mode := m.startStandby()
+			m.advance(2 * wire.GetHeartbeatInterval(epochLength))
+			m.discardHistory()
+			m.subscribe(Config{Mode: mode})
+			for range 3 {
+				m.announceBranches(m.batches[0])
+			}
+			require.Len(t, m.listActions(ActionDial), len(m.relays))
+			m.requireNoGap()
 		},
 		"branch_before_the_resumed_message": func(_ *testing.T, m *model) {
 			_, mode := m.startStandby()

@@ -23,6 +23,8 @@ const (
 type Mode struct {
 	Start Start
 	After protocol.Sequence
+	// ResumedSequence selects LinkEvent.AfterBatch. A resumed Subscription sets it in each of its actions.
+	ResumedSequence protocol.Sequence
 }
 
 // LinkEventKind selects the fields of a LinkEvent that are set.

@@ -208,7 +208,7 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 		after = connection.position
 	}
 	ack := LinkEvent{Kind: LinkAck, Header: m.latest, After: after, IsStalled: !m.isPublishing}
-	if batches := m.listBatches(mode.After-1, mode.After); len(batches) > 0 && mode.After > r.retainedAfter {
+	if batches := m.listBatches(mode.ResumedSequence-1, mode.ResumedSequence); len(batches) > 0 && mode.ResumedSequence > r.retainedAfter {
 		ack.AfterBatch = new(batches[0])
 	}
 	if !connection.isLive {

@@ -46,6 +46,9 @@ type relayState struct {
 	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its
 	// start, and hasProof that it has done so with another.
 	hasProof, hasNoProof bool
+	// earlyBranches has the relay's branches that precede the start of a resumed subscription, one for each run. Another relay
+	// may still backdate that start.
+	earlyBranches []wire.Header
 }
 
 func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }

@@ -143,6 +143,9 @@ func (s *Subscription) pollDeadline(dueAt time.Time) bool {
 }
 
 func (s *Subscription) emitAction(action Action) {
+	if s.config.Mode.Start == StartAfter && (action.Kind == ActionDial || action.Kind == ActionSetMode) {
+		action.Mode.ResumedSequence = s.config.Mode.After
+	}
 	if s.reportedGap.admitAction(&action) {
 		s.actions = append(s.actions, action)
 	}

@@ -13,15 +13,21 @@ reports none, and exits with 4. That happened in two of two runs; without the re
 
 The [argument of impossibility](lasting-partition-hides-second-run.md) does not cover this: four reachable relays retain the resumed message, and none lies.
 
-**Cause** (read, not traced). Only `SubscribeAck.after_proof`, or a later batch, dates the start (`backdateStart`, internal/subscribercore/branch.go, and its port). A primary
+**Cause.** Only `SubscribeAck.after_proof`, or a later batch, dates the start (`backdateStart`, internal/subscribercore/branch.go, and its port). A primary
 without that message sends no proof, and a repair asks for none. `recordBranch` then discards the branch as older than the subscription.
 The first poll would correct that, after 150 to 300 s with five relays and the default epoch. A closure before it ends the polls, and a last answer has the branches but no `after_proof`.
 A consumer that exits before it, and resumes after a later message, never gets the gap either. A relay that has joined since the message's run lacks it too.
 
-**Fix.** Until a relay has dated the resumed message, the first round of polls has no delays (`needsResumeDate`, internal/subscribercore/branch_poll.go, and its port).
+**Fix.** The order in which a branch and the date arrive no longer matters, in both subscribers.
 
-**Cost.** A subscription that resumes after a message which no relay retains connects once to each backup, one at a time.
+- Every request of a resumed subscription names its message (`SetMode.resumed_sequence`), so a live backup and the dials at a closure supply the date too.
+- A branch that precedes the start is kept, and judged again whenever the start moves back.
+- While the date is unknown, the first round of polls has no delay.
 
-**Limit** (by reading). The gap follows the start by one handshake for each backup asked, and by 15 s for each frozen one. An exit or a closure in that time still precedes it.
+Polling was the first fix, and was incomplete: a closure ends the polls, and a live backup is never polled.
 
-**Test.** `branch_after_a_message_that_only_a_backup_retains` of `TestBranchSourceScenarios` in internal/subscribercore, whose vector the port replays.
+**Cost.** One more field in `SetMode`. Up to one handshake with each backup for a resume whose primary lacks the message. A frozen backup delays the
+next poll by its timeout, and a consumer that exits meanwhile is the fourth case of [lasting-partition-hides-second-run](lasting-partition-hides-second-run.md).
+
+**Test.** The scenarios `branch_after_a_message_that_only_a_backup_retains`, `resume_is_dated_by_the_last_backup`, `resume_is_dated_at_the_closure`, `resume_is_dated_by_a_live_backup` and
+`resume_without_a_date_polls_each_backup_once`, in both subscribers. The script on real processes passed with and without the restart.

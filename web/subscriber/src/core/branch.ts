@@ -1,5 +1,5 @@
 import type { Time } from "../time.js";
-import { getHead, type Header, isClaim, isMinorityRun } from "../wire/header.js";
+import { getHead, type Header, isAfter, isClaim, isMinorityRun } from "../wire/header.js";
 import { createPosition, getFirstSequence, getGeneration, getHigher, type Position, type Sequence } from "../wire/sequence.js";
 import { isLastAnswer } from "./end.js";
 import { ActionKind } from "./event.js";
@@ -55,20 +55,30 @@ export function acceptBranches(core: Core, relay: RelayState, event: LinkEvent):
   if ("afterBatch" in event && event.afterBatch) backdateStart(core, event.afterBatch);
   if ("header" in event) {
     backdateStart(core, event.header);
-    if (isLastAnswer(core, relay, event) || sharesGeneration(core.order.head, event.header)) recordBranch(core, event.header);
+    if (isLastAnswer(core, relay, event) || sharesGeneration(core.order.head, event.header)) recordBranch(core, relay, event.header);
   }
   // The link may verify with a publisher key that was replaced before the closure.
   if (event.kind === LinkEventKind.Closed && !isLastAnswer(core, relay, event)) return;
-  if ("branches" in event) event.branches?.forEach((branch) => acceptBranch(core, branch));
+  if ("branches" in event) event.branches?.forEach((branch) => acceptBranch(core, relay, branch));
 }
 
 /** Dates a resumed subscription by the earliest known batch from mode.after on, because its consumer has been subscribed since that message. */
 function backdateStart(core: Core, batch: Header): void {
   const { after } = core.config.mode;
   if (after === undefined || batch.messageCount === 0 || getHead(batch).sequence < after) return;
-  core.start.owedSince = Math.min(core.start.owedSince, getLocalPublishTime(core, batch));
   core.start.isResumeDated ||= batch.firstSequence <= after;
+  if (followsStart(core, batch) && (core.start.precedesKeyChange || !batch.hasReplacedKey)) return;
+  core.start.owedSince = Math.min(core.start.owedSince, getLocalPublishTime(core, batch));
   core.start.precedesKeyChange ||= batch.hasReplacedKey === true;
+  for (const relay of core.relays) {
+    for (const branch of relay.earlyBranches.splice(0)) recordBranch(core, relay, branch);
+  }
+}
+
+function keepEarlyBranch({ earlyBranches }: RelayState, branch: Header): void {
+  const index = earlyBranches.findIndex((other) => other.runId === branch.runId && getGeneration(other.firstSequence) === getGeneration(branch.firstSequence));
+  if (index < 0 && earlyBranches.length < maxRunChanges) earlyBranches.push(branch);
+  else if (index >= 0 && isAfter(branch, earlyBranches[index]!)) earlyBranches[index] = branch;
 }
 
 function getLocalPublishTime(core: Core, header: Header): Time {
@@ -88,12 +98,16 @@ function sharesGeneration(head: Position, header: Header): boolean {
 }
 
 /** Returns false for a branch that ended before the subscription's start, and for one of a key that was replaced before it. */
-function recordBranch(core: Core, branch: Header): boolean {
+function recordBranch(core: Core, relay: RelayState, branch: Header): boolean {
   const { pending, reportedUntil } = core.order.branches;
   const { after } = core.config.mode;
   const last = { ...getHead(branch) };
   const isOwed = followsStart(core, branch) || (after !== undefined && last.sequence > after);
-  if (!isOwed || (branch.hasReplacedKey && !core.start.precedesKeyChange) || last.sequence <= reportedUntil) return false;
+  if (last.sequence <= reportedUntil) return false;
+  if (!isOwed || (branch.hasReplacedKey && !core.start.precedesKeyChange)) {
+    if (after !== undefined) keepEarlyBranch(relay, branch);
+    return false;
+  }
   // The field may state the end of the uncertainty.
   if (branch.messageCount === 0 && branch.isPreviousUncertain) last.runId = 0n;
   const index = pending.findIndex((other) => other.runId === last.runId && getGeneration(other.sequence) === getGeneration(last.sequence));
@@ -104,9 +118,9 @@ function recordBranch(core: Core, branch: Header): boolean {
 }
 
 /** Repairs up to a branch above the head, unless the thief of a replaced key could have signed it. */
-function acceptBranch(core: Core, branch: Header): void {
+function acceptBranch(core: Core, relay: RelayState, branch: Header): void {
   const last = getHead(branch).sequence;
-  if (!recordBranch(core, branch) || last <= core.head || branch.hasReplacedKey) return;
+  if (!recordBranch(core, relay, branch) || last <= core.head || branch.hasReplacedKey) return;
   // The relays go on confirming the present run, so the head must stay in it.
   if (isMinorityRun(branch)) return reportBranch(core, getGenerationEnd(last));
   // The branch may have earlier runs below the head.

@@ -47,7 +47,7 @@ export function maintainBranchPoll(core: Core): void {
 
 /** Does nothing for a live feed, which carries the branches. */
 function requestBranches(core: Core, relay: RelayState): void {
-  const mode: Mode = { start: Start.REPAIR_ONLY, after: core.config.mode.after };
+  const mode: Mode = { start: Start.REPAIR_ONLY };
   if (!relay.hasLink()) {
     core.branchPoll.relay = relay;
     restartBranchPollTimer(core);

@@ -3,8 +3,8 @@ import type { Frame } from "../wire/frame.js";
 import type { Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 
-/** What a link asks of its relay. */
-export type Mode = { start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined } | { start: Start.REPAIR_ONLY; after: Sequence | undefined };
+/** What a link asks of its relay. A resumed subscription sets resumedSequence, which selects AckEvent.afterBatch, in each of its actions. */
+export type Mode = ({ start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined }) & { resumedSequence?: Sequence };
 
 export enum LinkEventKind {
   Tick,

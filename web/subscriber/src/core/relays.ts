@@ -1,6 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
+import type { Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 import { closeBranchPoll } from "./branch_poll.js";
 import { departRelay, redialDepartedRelay, takeRelay } from "./departure.js";
@@ -52,6 +53,8 @@ export class RelayState {
   hasNoProof = false;
   /** It has done so with another proof. */
   hasProof = false;
+  /** The relay's branches that precede the start of a resumed subscription, one for each run. Another relay may still backdate that start. */
+  earlyBranches: Header[] = [];
 
   constructor(readonly id: RelayId) {}
 

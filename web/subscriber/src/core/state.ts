@@ -85,6 +85,8 @@ export class Core {
   }
 
   emitAction(action: Action): void {
+    const resumedSequence = this.config.mode.after;
+    if (resumedSequence !== undefined && "mode" in action) action.mode = { ...action.mode, resumedSequence };
     if (this.reportedGap.admitAction(action)) this.actions.push(action);
   }
 

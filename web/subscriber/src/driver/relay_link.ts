@@ -60,8 +60,8 @@ export class RelayLink {
     this.readConnection().catch((cause) => this.emitEvents(this.describeFailure(convertToError(cause))));
   }
 
-  setMode({ start, after }: Mode): void {
-    this.sendFrame(encodeControl(FrameType.SetMode, control.SetModeSchema, { start, afterSequence: after }));
+  setMode({ start, after, resumedSequence }: Mode): void {
+    this.sendFrame(encodeControl(FrameType.SetMode, control.SetModeSchema, { start, afterSequence: after, resumedSequence }));
   }
 
   sendPing(): void {
@@ -131,7 +131,7 @@ export class RelayLink {
     if (binding.length !== bindingSize) throw new Error(`challenge has ${binding.length} bytes, expected ${bindingSize}`);
     const proof = await key.signBytes(encodeProof(grant.stream, relay.nodeKey, binding));
     const headProof = runFrame ? await createHeadProof(runFrame) : new Uint8Array();
-    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, headProof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after } });
+    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, headProof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after, resumedSequence: mode.resumedSequence } });
   }
 
   private async handleFrame(frame: Frame): Promise<LinkEvent[]> {
