@@ -243,8 +243,10 @@ func (s *Stream) hasOutput(feed *feed) bool {
 
 // maySendGeneration holds back a later run until the relay has answered the batches of the one before. An Ack
 // shows only the relay's highest run, so it would hide that another publisher's run had taken their sequence numbers.
+// A relay that already follows the later run never answers them: it takes them only to fill the gap that this run shows.
 func (s *Stream) maySendGeneration(feed *feed, generation wire.Generation) bool {
-	return generation <= wire.GetGeneration(feed.sent) || feed.sent <= max(feed.acknowledged, feed.resumedAfter, feed.discardedUntil)
+	return generation <= wire.GetGeneration(feed.sent) || feed.followsRun && generation <= feed.generation ||
+		feed.sent <= max(feed.acknowledged, feed.resumedAfter, feed.discardedUntil)
 }
 
 func (s *Stream) maySendNextBatch(feed *feed) bool {

@@ -129,7 +129,7 @@ func (st *stream) startFollowingLocked(peer *apiv1.RelayEndpoint) {
 		st.follower.cancelByPeer = make(map[uint32]context.CancelFunc)
 	}
 	st.follower.cancelByPeer[peer.GetRelayId()] = cancel
-	followed := &followedPeer{stream: st, route: st.route.Load(), peer: peer, awaitsPublisher: st.dependsOnPeersLocked()}
+	followed := &followedPeer{stream: st, route: st.route.Load(), peer: peer, awaitsPublisher: st.dependsOnPeersLocked(), contiguousUntil: st.log.GetHead()}
 	// The Pong is queued behind the peer's backlog, so it marks the moment from which the relay is current.
 	request := slices.Concat(
 		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead()), AwaitsPublisher: followed.awaitsPublisher}),
@@ -150,6 +150,9 @@ type followedPeer struct {
 	// latest is the peer's last signed frame. Only a later one resets silenceTimer, which is stopped while isStalled.
 	latest       wire.Header
 	silenceTimer *time.Timer
+	// contiguousUntil ends the range that the peer has sent without an omission. The log may have discarded a part of it, as
+	// an earlier run's or a replaced key's, and then takes that part only to fill a gap.
+	contiguousUntil protocol.Sequence
 	// awaitsPublisher is Fetch.awaits_publisher, and isStalled is the peer's last Status.
 	awaitsPublisher, isStalled bool
 	// hasResumedWithoutFrame is true from the end of a stall until the next signed frame.
@@ -210,6 +213,9 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 	if !header.IsAfter(p.latest) {
 		return fmt.Errorf("peer sent first sequence %d out of order", header.FirstSequence)
 	}
+	if header.Previous.Sequence <= p.contiguousUntil {
+		p.contiguousUntil = max(p.contiguousUntil, header.GetHead().Sequence)
+	}
 	if p.latest = header; header.HasReplacedKey {
 		return nil // An honest peer may retain it.
 	}
@@ -226,7 +232,7 @@ func (p *followedPeer) appendFrame(header wire.Header, frame wire.Frame) error {
 	if st.isClosed || st.route.Load().publisherKey != p.route.publisherKey {
 		return fmt.Errorf("stream %d was closed or has another publisher key", st.id)
 	}
-	if st.log.Classify(header, protocol.NewTimestamp(now)) == streamlog.AcceptedAfterGap && !p.confirmGapLocked() {
+	if header.Previous.Sequence > p.contiguousUntil && st.log.Classify(header, protocol.NewTimestamp(now)) == streamlog.AcceptedAfterGap && !p.confirmGapLocked() {
 		return fmt.Errorf("peer continued after sequence %d, expected %d", header.Previous.Sequence, st.log.GetHead())
 	}
 	outcome := st.appendFrameLocked(header, frame, nil, now)

@@ -54,6 +54,22 @@ func TestRelayFollowsAPeerWhileItsPublisherLinkIsCut(t *testing.T) {
 	f.waitUntil(1, func(s relay.Statistics) bool { return s.ConnectionCount == 1 })
 }
 
+func TestRelayWithAProofOfTheNextRunFollowsItsOnlyCurrentPeer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 3)
+	publisher := f.startPublisher(1)
+	batches := publisher.publishBatches(2)
+	publisher.run = publisher.run.StartNextRun(false)
+	batches = append(batches, publisher.publishBatches(1)...)
+	keepPublisherAlive(publisher)
+	cut := f.startPublisher(0)
+	cut.publishFrames(batches[0])
+	cut.Close()
+	_, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{HeadProof: wire.NewHeadProof(batches[2])})
+	require.NoError(t, err)
+	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 3 })
+}
+
 // addScriptedPeer adds a relay to the route that answers every client with frames, and then stays silent.
 func (f *fixture) addScriptedPeer(frames ...wire.Frame) (closedCount *atomic.Int64) {
 	key := identity.GenerateKey()
