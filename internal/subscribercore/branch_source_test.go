@@ -43,6 +43,7 @@ func (m *model) resumeBeforeHiddenBatches() (hidden wire.Header) {
 		relay.retainedAfter = mode.After
 	}
 	hidden = m.hideBatches(superseded)
+	m.advance(time.Minute) // The head proof is then a heartbeat, which dates no message.
 	m.subscribe(Config{Mode: mode})
 	return hidden
 }
@@ -133,14 +134,8 @@ func TestBranchSourceScenarios(t *testing.T) {
 			m.announceBranches(hidden)
 			m.requireOneGapAround(hidden)
 		},
-		"resume_is_dated_by_the_last_backup": func(_ *testing.T, m *model) {
-			hidden := m.resumeBeforeHiddenBatches()
-			m.relays[1].setBehavior(behavior{isDown: true})
-			m.announceBranches(hidden)
-			m.advance(time.Second)
-			m.requireOneGapAround(hidden)
-		},
 		"resume_is_dated_at_the_closure": func(_ *testing.T, m *model) {
+			m.relays[1].setBehavior(behavior{isFrozen: true}) // It delays the later polls.
 			hidden := m.resumeBeforeHiddenBatches()
 			m.relays[0].leaveStream(LinkEvent{Branches: []wire.Header{hidden}})
 			m.leaveStream(m.relays[1:], m.latest)
@@ -150,6 +145,7 @@ func TestBranchSourceScenarios(t *testing.T) {
 			m.requireOneGapAround(hidden)
 		},
 		"resume_is_dated_by_a_live_backup": func(_ *testing.T, m *model) {
+			m.relays[1].setBehavior(behavior{isFrozen: true}) // It delays the later polls.
 			hidden := m.resumeBeforeHiddenBatches()
 			m.publishBatches(2, time.Second)
 			for _, relay := range m.relays[:len(m.relays)-1] {

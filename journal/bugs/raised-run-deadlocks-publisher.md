@@ -19,6 +19,6 @@ The peers did not help either. A follower discarded the same batches, took the n
 **Fix.** A publisher holds back no run that the relay has already shown. A follower accepts a gap at once if that peer has sent the whole range. In both cases the
 relay then has a gap, which the publisher or a peer fills. The script then passed.
 
-**Cost.** Such a relay receives those batches twice. A publisher of the second release keeps its half of the fault.
+**Cost.** Such a relay receives those batches twice.
 
 **Test.** `TestRelayWithAProofOfTheNextRunConfirmsMessages` in internal/publishercore, and `TestRelayWithAProofOfTheNextRunFollowsItsOnlyCurrentPeer` in internal/relay.

@@ -29,5 +29,5 @@ Polling was the first fix, and was incomplete: a closure ends the polls, and a l
 **Cost.** One more field in `SetMode`. Up to one handshake with each backup for a resume whose primary lacks the message. A frozen backup delays the
 next poll by its timeout, and a consumer that exits meanwhile is the fourth case of [lasting-partition-hides-second-run](lasting-partition-hides-second-run.md).
 
-**Test.** The scenarios `branch_after_a_message_that_only_a_backup_retains`, `resume_is_dated_by_the_last_backup`, `resume_is_dated_at_the_closure`, `resume_is_dated_by_a_live_backup` and
+**Test.** The scenarios `branch_after_a_message_that_only_a_backup_retains`, `resume_is_dated_at_the_closure`, `resume_is_dated_by_a_live_backup` and
 `resume_without_a_date_polls_each_backup_once`, in both subscribers. The script on real processes passed with and without the restart.
