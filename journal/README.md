@@ -381,6 +381,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
 - [A relay that forwards nothing on quiet streams stays and is paid](bugs/quiet-relay-forwards-nothing.md)
 - [A publisher's quiet streams hold its busy stream far below the declared rate](bugs/quiet-streams-throttle-busy-stream.md)
+- [A relay that learns of a publisher's next run too early never confirms again](bugs/raised-run-deadlocks-publisher.md)
 - [After a stream's rate rises, the sentinel stops sampling its dropper](bugs/rate-rise-stops-sentinel-samples.md)
 - [A relay with a read-only disk confirms runs that its run file denies](bugs/read-only-disk-keeps-run-file.md)
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
