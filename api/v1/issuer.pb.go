@@ -1074,7 +1074,9 @@ func (x *ReleaseReplacedTicketsResponse) GetTickets() []*Ticket {
 }
 
 type GetIssuerStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller, which has lost the ledger. The issuer stops redirecting to it.
+	IssuerIndex   uint32 `protobuf:"varint,1,opt,name=issuer_index,json=issuerIndex,proto3" json:"issuer_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *GetIssuerStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetIssuerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetIssuerStatusRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetIssuerStatusRequest) GetIssuerIndex() uint32 {
+	if x != nil {
+		return x.IssuerIndex
+	}
+	return 0
 }
 
 type GetIssuerStatusResponse struct {
@@ -1559,8 +1568,9 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x1dReleaseReplacedTicketsRequest\x12/\n" +
 	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"Q\n" +
 	"\x1eReleaseReplacedTicketsResponse\x12/\n" +
-	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"\x18\n" +
-	"\x16GetIssuerStatusRequest\"D\n" +
+	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\";\n" +
+	"\x16GetIssuerStatusRequest\x12!\n" +
+	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\"D\n" +
 	"\x17GetIssuerStatusResponse\x12)\n" +
 	"\x10ledger_connected\x18\x01 \x01(\bR\x0fledgerConnected\"]\n" +
 	"\x1bRestorePayloadSecretRequest\x12\x1f\n" +

@@ -437,6 +437,7 @@ func (m *GetIssuerStatusRequest) CloneVT() *GetIssuerStatusRequest {
 		return (*GetIssuerStatusRequest)(nil)
 	}
 	r := new(GetIssuerStatusRequest)
+	r.IssuerIndex = m.IssuerIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1166,6 +1167,9 @@ func (this *GetIssuerStatusRequest) EqualVT(that *GetIssuerStatusRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IssuerIndex != that.IssuerIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2333,6 +2337,11 @@ func (m *GetIssuerStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IssuerIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuerIndex))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3041,6 +3050,9 @@ func (m *GetIssuerStatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IssuerIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuerIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5411,6 +5423,25 @@ func (m *GetIssuerStatusRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetIssuerStatusRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerIndex", wireType)
+			}
+			m.IssuerIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuerIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

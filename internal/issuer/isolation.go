@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,10 +17,11 @@ import (
 )
 
 // GetIssuerStatus implements the RPC of that name.
-func (i *Issuer) GetIssuerStatus(ctx context.Context, _ *apiv1.GetIssuerStatusRequest) (*apiv1.GetIssuerStatusResponse, error) {
+func (i *Issuer) GetIssuerStatus(ctx context.Context, request *apiv1.GetIssuerStatusRequest) (*apiv1.GetIssuerStatusResponse, error) {
 	if err := i.authenticatePeer(ctx); err != nil {
 		return nil, err
 	}
+	i.probeTimes.Store(int(request.GetIssuerIndex()), time.Now())
 	return &apiv1.GetIssuerStatusResponse{LedgerConnected: i.config.View.IsConnected()}, nil
 }
 
@@ -37,11 +39,12 @@ func (i *Issuer) probePeers(ctx context.Context) {
 
 func (i *Issuer) findConnectedPeers(ctx context.Context, addresses []string) (connected []string) {
 	var calls sync.WaitGroup
+	request := &apiv1.GetIssuerStatusRequest{IssuerIndex: uint32(i.config.ShardIndex)}
 	responses := make([]*apiv1.GetIssuerStatusResponse, len(addresses))
 	for index, address := range addresses {
 		if index != i.config.ShardIndex {
 			calls.Go(func() { // A failed call leaves nil.
-				responses[index], _ = issuerclient.Call(ctx, i.config.Peers, i.getPeer(address), apiv1connect.IssuerServiceClient.GetIssuerStatus, new(apiv1.GetIssuerStatusRequest))
+				responses[index], _ = issuerclient.Call(ctx, i.config.Peers, i.getPeer(address), apiv1connect.IssuerServiceClient.GetIssuerStatus, request)
 			})
 		}
 	}
@@ -60,6 +63,12 @@ func (i *Issuer) listSubstitutes() []string {
 		return *connected
 	}
 	return nil
+}
+
+// isSubstituteFor reports whether this issuer has the ledger, and the one with issuerIndex still probes it.
+func (i *Issuer) isSubstituteFor(issuerIndex int) bool {
+	probedAt, hasProbed := i.probeTimes.Load(issuerIndex)
+	return hasProbed && time.Since(probedAt.(time.Time)) < 2*i.getTickTimeout() && i.config.View.IsConnected()
 }
 
 // checkIsolation refuses receipts and claims while the ledger runs without this issuer, because they could expire here.

@@ -88,6 +88,8 @@ type Issuer struct {
 	replacedTickets *replacedTicketTable
 	// connectedPeers is the last result of probePeers, or nil.
 	connectedPeers atomic.Pointer[[]string]
+	// probeTimes maps an issuer's index to the time.Time of its last GetIssuerStatus call.
+	probeTimes sync.Map
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]

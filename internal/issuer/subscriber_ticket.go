@@ -71,7 +71,7 @@ func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequ
 		return newRedirect(substitutes[int(route.GetStreamId())%len(substitutes)]), nil
 	}
 	isHome := routes.isHome(protocol.StreamID(route.GetStreamId()))
-	if !isHome && !request.GetRefusesRedirect() {
+	if !isHome && !request.GetRefusesRedirect() && !i.isSubstituteFor(routes.getHomeIndex(protocol.StreamID(route.GetStreamId()))) {
 		return newRedirect(route.GetIssuerAddress()), nil
 	}
 	grant, err := i.issueGrant(request, claims, route, now)

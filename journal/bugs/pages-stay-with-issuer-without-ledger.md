@@ -1,6 +1,6 @@
 # Pages stay with an issuer that is cut off from the ledger, so their receipts expire
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools and issuers, on real processes and Chromium.
 
@@ -17,4 +17,8 @@ second issuer was added does. It follows that issuer's redirect with `refuses_re
 
 **Not tried.** A mark on the redirect of an issuer without the ledger, so that a subscriber asks that issuer last.
 
-**Test.** test/reproductions/core/pages-stay-with-issuer-without-ledger.sh.
+**Fix.** The status call names its caller, and an issuer that has the ledger does not redirect to one that is still calling. No client has to change.
+
+**Cost.** Subscribers return to their home issuer up to two ticks later.
+
+**Test.** `TestIssuerWithoutTheLedgerLeavesReceiptsToOneThatHasIt` in test/datapath.

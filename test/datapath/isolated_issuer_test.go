@@ -67,4 +67,8 @@ func TestIssuerWithoutTheLedgerLeavesReceiptsToOneThatHasIt(t *testing.T) {
 	require.True(t, renewGrant())
 	require.False(t, grant.GetStale(), "the grant is not from the other issuer")
 	require.NoError(t, submitReceipt())
+
+	session = pool.NewSession(issuers[(homeIndex+1)%issuerCount].address, home.Trust.ServiceKey, streamName, identity.GenerateKey())
+	require.True(t, renewGrant())
+	require.False(t, grant.GetStale(), "the other issuer redirected to the home issuer")
 }
