@@ -128,7 +128,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [After one overload, other streams' live backups leave no bandwidth for a failover](bugs/other-streams-live-backups-block-failover.md)
-- [Pages stay with an issuer that is cut off from the ledger, so their receipts expire](bugs/pages-stay-with-issuer-without-ledger.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
@@ -361,6 +360,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
+- [Pages stay with an issuer that is cut off from the ledger, so their receipts expire](bugs/pages-stay-with-issuer-without-ledger.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice](bugs/partly-expired-leases-double-loss.md)
