@@ -47,7 +47,7 @@ a gap by replaying an old proof. Dating a resume by the start of its run repeats
 |---|---|---|
 | 16 later runs are replayed to every relay, and none remembers them, as after a restart | A frame does not show whether its run is an ancestor, so a relay must remember every run or keep every proof. A statement that it has dropped one is unsigned, and would let one liar cause gaps. | `TestReplayOfUnknownRunsDisplacesNoBranch` |
 | The publisher key is replaced twice during the partition | A route has only the last two keys, so nobody can verify the proof. Routes and grants would need every former key; that was not tried. | `TestBranchOfAKeyThatWasReplacedTwiceIsKept` |
-| The stream closes during the partition, and the old majority has left it and knows no relay of the last route, or has restarted without its route | The ledger keeps no relays of a closed stream. Storing them was not tried. | `TestRelayWithoutAPeerOnTheLastRouteShowsItsRun` |
+| The stream closes during the partition, and the old majority has left it and knows no relay of the last route, or has restarted without its route | The ledger keeps no relays of a closed stream. Storing them was not tried. Offering the proofs to every relay of the network was rejected on paper: at 8 exchanges a second it would delay those of open streams. | `TestRelayWithoutAPeerOnTheLastRouteShowsItsRun` |
 
 Relays and subscribers of the second release neither send nor read the proofs.
 
