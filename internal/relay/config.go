@@ -39,6 +39,8 @@ type Config struct {
 	RunDigestPath string
 	// writeRunFile replaces durable.WriteFile in tests.
 	writeRunFile func(path string, content []byte) error
+	// runWriteTimeout replaces the constant of that name in tests, unless it is zero.
+	runWriteTimeout time.Duration
 
 	// GetRoute returns the ledger's route of a stream that the relay has left, or nil if the stream is not open. Without
 	// it, the relay starts no ProofExchange.

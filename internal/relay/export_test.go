@@ -1,9 +1,17 @@
 package relay
 
-import "github.com/streamjury/streamjury/internal/durable"
+import (
+	"math"
 
-// DelayRunFileWrites blocks each write of RunFile until isReleased is closed.
+	"github.com/streamjury/streamjury/internal/durable"
+)
+
+// DisableRunWriteTimeout makes acknowledgements wait for each write of RunFile, however slow the disk is.
+func (c *Config) DisableRunWriteTimeout() { c.runWriteTimeout = math.MaxInt64 }
+
+// DelayRunFileWrites blocks each write of RunFile until isReleased is closed, and restores runWriteTimeout.
 func (c *Config) DelayRunFileWrites(isReleased <-chan struct{}) {
+	c.runWriteTimeout = 0
 	c.writeRunFile = func(path string, content []byte) error {
 		<-isReleased
 		return durable.WriteFile(path, content)

@@ -90,6 +90,7 @@ func TestSubscribersLearnOfARunThatAnEarlierRouteAcknowledged(t *testing.T) {
 func TestHigherRunOfAnEarlierRouteSupersedesAndRevealsTheLowerOne(t *testing.T) {
 	f := newExchangeFixture(t)
 	lower, hidden := f.publishRun(1, 0, 1)
+	lower.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() == uint64(base+1) })
 	_, higher := f.publishRun(0, 1, 2)
 	f.publishRun(2, 1, 2)
 	lowerSubscriber, higherSubscriber := f.subscribeAt(1, nil), f.subscribeAt(2, nil)
@@ -99,6 +100,7 @@ func TestHigherRunOfAnEarlierRouteSupersedesAndRevealsTheLowerOne(t *testing.T) 
 	lowerSubscriber.skipToBranch(higher)
 	require.EqualValues(t, base+1, lower.publishFrames(signBatches(lower.run, 1, 20)...).GetHead())
 	lower.waitForAck(func(ack *apiv1.StreamAck) bool { return bytes.Equal(ack.GetHeadProof(), wire.NewHeadProof(higher)) })
+	require.EqualValues(t, base+1, lower.lastAck.GetHead())
 }
 
 func TestForgedOrMinorityProofSupersedesNoRun(t *testing.T) {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -217,7 +218,7 @@ func (s *Server) storeRuns(encoded []byte) error {
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(runWriteTimeout):
+	case <-time.After(cmp.Or(s.config.runWriteTimeout, runWriteTimeout)):
 	}
 	s.config.Logger.Error("the disk is stalled; new runs are forwarded, but not confirmed until they are stored", "path", s.config.RunFile)
 	s.runFile.isOverdue.Store(true)
