@@ -130,7 +130,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After one overload, other streams' live backups leave no bandwidth for a failover](bugs/other-streams-live-backups-block-failover.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
@@ -386,6 +385,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a stream's rate rises, the sentinel stops sampling its dropper](bugs/rate-rise-stops-sentinel-samples.md)
 - [A relay with a read-only disk confirms runs that its run file denies](bugs/read-only-disk-keeps-run-file.md)
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
+- [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
 - [A relay that has left and restarted hides a takeover](bugs/refusal-without-proof-hides-takeover.md)

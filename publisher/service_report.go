@@ -15,8 +15,8 @@ import (
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
-// maxFormerServicePeriods bounds stream.formerService. serviceMemory keeps the older periods that a tick has read.
-const maxFormerServicePeriods = 64
+// minFormerServicePeriods is the number of the latest periods in stream.formerService that never expire.
+const minFormerServicePeriods = 64
 
 type serviceKey struct {
 	relay          protocol.RelayID
@@ -75,7 +75,9 @@ func (p *Publisher) saveService() {
 	status := p.view.GetSnapshot().Status
 	outages := status.GetUnobservedPeriods()
 	possibleOutages := append(slices.Clone(outages), &apiv1.Period{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64})
-	if !isCurrent {
+	if isCurrent {
+		p.expireService(time.UnixMilli(possibleOutages[0].GetStartMs()))
+	} else {
 		outages = possibleOutages
 	}
 	p.state.serviceMemory.update(p.collectRoutedService(outages), possibleOutages)
@@ -144,7 +146,20 @@ func (s *stream) keepFormerService(route publishercore.Route) {
 			s.formerService = append(s.formerService, period)
 		}
 	}
-	s.formerService = slices.Delete(s.formerService, 0, max(0, len(s.formerService)-maxFormerServicePeriods))
+}
+
+// expireService forgets the streams' periods that ended before cutoff, which is network time.
+func (p *Publisher) expireService(cutoff time.Time) {
+	localCutoff := time.Now().Add(cutoff.Sub(p.getNetworkTime()))
+	p.mutex.RLock()
+	streams := slices.Collect(maps.Values(p.streams))
+	p.mutex.RUnlock()
+	for _, served := range streams {
+		served.mutex.Lock()
+		served.core.ExpireService(localCutoff)
+		served.formerService = publishercore.DeleteExpiredPeriods(served.formerService, localCutoff, minFormerServicePeriods)
+		served.mutex.Unlock()
+	}
 }
 
 func (s *stream) listService() (periods []publishercore.ServicePeriod) {

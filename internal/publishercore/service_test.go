@@ -54,3 +54,49 @@ func TestServiceAfterARepeatedAttachIncludesTheRetransmissionWait(t *testing.T) 
 	w.waitUntil(func() bool { return len(p.ListService()) > relayCount })
 	require.WithinDuration(t, w.now.Add(-3100*time.Millisecond), p.ListService()[1].Start, stepDuration)
 }
+
+// reconnectRepeatedly gives relay 0 count further periods of service.
+func reconnectRepeatedly(p *Stream, start time.Time, count int) {
+	feed := p.findFeed(getRelayID(0))
+	for index := range count {
+		feed.isServing = false
+		feed.recordService(start.Add(time.Duration(index+1) * time.Second))
+	}
+}
+
+func TestReconnectionsEraseNoService(t *testing.T) {
+	const reconnectionCount = 40
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed("a")
+	for range reconnectionCount {
+		p.disconnectRelays(0)
+		w.advanceTime(time.Second)
+		p.connectRelays(0)
+		w.advanceTime(time.Second)
+	}
+	require.Len(t, p.ListService(), relayCount+reconnectionCount)
+}
+
+func TestExpiryKeepsReportableAndLatestService(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed("a")
+	reconnectRepeatedly(p.Stream, w.now, 100)
+	p.ExpireService(w.now.Add(51 * time.Second))
+	require.Len(t, p.ListService(), relayCount-1+50)
+	p.ExpireService(w.now.Add(time.Hour))
+	require.Len(t, p.ListService(), relayCount-1+minServicePeriods)
+}
+
+func TestServiceBeyondTheBoundLosesItsShortestPeriod(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed("a")
+	w.advanceTime(time.Second)
+	p.publishConfirmed("b")
+	longest := p.ListService()[0]
+	reconnectRepeatedly(p.Stream, w.now, maxServicePeriods+10)
+	require.Len(t, p.ListService(), relayCount-1+maxServicePeriods)
+	require.Equal(t, longest, p.ListService()[0])
+}
