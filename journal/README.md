@@ -468,6 +468,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
 - [One frozen relay blocks a page's connections to all relays behind the same proxy](bugs/shared-proxy-blocks-page.md)
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
+- [A stream that was shed once cannot regain its bandwidth from another stream](bugs/shed-stream-never-regains-bandwidth.md)
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
 - [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
 - [A stream that short `publish` commands feed is never audited](bugs/short-publish-runs-report-no-rate.md)

@@ -130,3 +130,46 @@ func TestRedundantFeedYieldsItsBandwidth(t *testing.T) {
 	capacity.Admit("needed", backup, 100)
 	require.Equal(t, []string{"first"}, capacity.ShedTraffic(byteRates, 200))
 }
+
+func TestShedStreamRegainsItsBandwidthFromAnotherStream(t *testing.T) {
+	for priority, expectedCount := range map[admission.Priority]int{admission.Redundant: 3, admission.Backup: 3, admission.Primary: 1} {
+		capacity, byteRates := admission.NewCapacity[int](), map[protocol.StreamID]float64{1: 100, 2: 100}
+		primary := admission.Request{Stream: 1, Priority: admission.Primary}
+		capacity.Admit(0, primary, 100)
+		capacity.Admit(1, primary, 100)
+		require.Equal(t, []int{1}, capacity.ShedTraffic(map[protocol.StreamID]float64{1: 300}, 400))
+		for index := range 3 {
+			capacity.Admit(-1-index, admission.Request{Sponsor: 2, Stream: 2, Priority: priority}, 100)
+		}
+		require.Empty(t, capacity.ShedTraffic(byteRates, 400))
+		for index := range expectedCount {
+			require.True(t, capacity.ReserveBandwidth(primary), "priority %d", priority)
+			capacity.Admit(1+index, primary, 100)
+		}
+		require.False(t, capacity.ReserveBandwidth(primary))
+		require.Equal(t, []int{-3, -2, -1}[:expectedCount], capacity.ShedTraffic(byteRates, 400))
+	}
+}
+
+func TestBandwidthIsRefusedExactlyToASubscriptionThatWouldBeShed(t *testing.T) {
+	byteRates := map[protocol.StreamID]float64{0: 0, 1: 101, 2: 211, 3: 907} // Primes, so no two streams' loads are equal.
+	requests := rapid.Custom(func(t *rapid.T) admission.Request {
+		stream := rapid.IntRange(0, 3).Draw(t, "stream")
+		return admission.Request{
+			Sponsor: protocol.SponsorID(stream % 2), Stream: protocol.StreamID(stream), Pay: uint64(stream),
+			Priority: admission.Priority(rapid.IntRange(0, int(admission.Primary)).Draw(t, "priority")), IsLimited: rapid.IntRange(0, 4).Draw(t, "ticket") == 4,
+		}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		capacity, limit := admission.NewCapacity[int](), float64(rapid.IntRange(0, 3000).Draw(t, "limit"))
+		for index, request := range rapid.SliceOfN(requests, 1, 30).Draw(t, "requests") {
+			sample := request // Capacity knows the rate of a stream only while it has a subscription.
+			sample.IsLimited = true
+			capacity.Admit(-1-index, sample, 100)
+			capacity.ShedTraffic(byteRates, limit)
+			isReserved := capacity.ReserveBandwidth(request)
+			capacity.Admit(index, request, 100)
+			require.Equal(t, !isReserved, slices.Contains(capacity.ShedTraffic(byteRates, limit), index))
+		}
+	})
+}

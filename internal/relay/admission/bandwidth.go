@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -16,7 +17,7 @@ func (c *Capacity[Subscription]) ShedTraffic(byteRates map[protocol.StreamID]flo
 	for _, sponsor := range c.sponsors {
 		for id, stream := range sponsor.streams {
 			streams, stream.byteRate = append(streams, stream), byteRates[id]
-			c.freeByteRate -= stream.byteRate * float64(stream.totalCount)
+			c.freeByteRate -= stream.byteRate * stream.countUnlimited(Redundant)
 		}
 	}
 	if c.freeByteRate >= 0 {
@@ -33,9 +34,8 @@ func (c *Capacity[Subscription]) ShedTraffic(byteRates map[protocol.StreamID]flo
 		load := 0.0
 		for priority := priorityCount; priority > 0; priority-- {
 			for element := stream.subscriptions[priority-1].Front(); element != nil; element = element.Next() {
-				if held := c.entries[element.Value.(Subscription)]; held.IsLimited {
-					c.freeByteRate += stream.byteRate
-				} else if load += stream.byteRate / stream.weight; load > 0 {
+				if held := c.entries[element.Value.(Subscription)]; !held.IsLimited && stream.byteRate > 0 {
+					load += stream.byteRate / stream.weight
 					candidates = append(candidates, candidate{held, stream, load})
 				}
 			}
@@ -46,23 +46,45 @@ func (c *Capacity[Subscription]) ShedTraffic(byteRates map[protocol.StreamID]flo
 	})
 	for ; len(candidates) > 0 && c.freeByteRate < 0; candidates = candidates[1:] {
 		stream, subscription := candidates[0].stream, candidates[0].element.Value.(Subscription)
-		c.freeByteRate, stream.minPriority, removed = c.freeByteRate+stream.byteRate, candidates[0].Priority+1, append(removed, subscription)
+		c.freeByteRate, removed = c.freeByteRate+stream.byteRate, append(removed, subscription)
 		c.Remove(subscription)
 	}
 	return removed
 }
 
-// ReserveBandwidth reports false for a subscription that would undo the last ShedTraffic.
+// ReserveBandwidth reports false for a subscription that ShedTraffic would remove at the rates of its last call.
 func (c *Capacity[Subscription]) ReserveBandwidth(request Request) bool {
 	sponsor := c.sponsors[request.Sponsor]
 	if request.IsLimited || sponsor == nil || sponsor.streams[request.Stream] == nil {
 		return true
 	}
 	stream := sponsor.streams[request.Stream]
-	mayDisplace := request.Priority >= stream.minPriority || request.Priority > Redundant && stream.hasPriority(Redundant)
-	if !mayDisplace && stream.byteRate > c.freeByteRate {
+	if deficit := stream.byteRate - c.freeByteRate; stream.byteRate > 0 && deficit > 0 && deficit > c.sumDisplaceableByteRate(stream, request.Priority) {
 		return false
 	}
 	c.freeByteRate -= stream.byteRate
 	return true
+}
+
+// sumDisplaceableByteRate returns the traffic that ShedTraffic would remove before a new subscription of requested. Ties
+// go against the new subscription, as in Admit.
+func (c *Capacity[Subscription]) sumDisplaceableByteRate(requested *streamShare, priority Priority) (byteRate float64) {
+	const roundingTolerance = 1e-6
+	load := (requested.countUnlimited(priority) + 1) * requested.byteRate / requested.weight
+	for _, sponsor := range c.sponsors {
+		for _, stream := range sponsor.streams {
+			if stream.byteRate > 0 {
+				keptCount := max(stream.countUnlimited(priority+1), math.Floor(load*stream.weight/stream.byteRate+roundingTolerance))
+				byteRate += stream.byteRate * (stream.countUnlimited(Redundant) - min(keptCount, stream.countUnlimited(priority)))
+			}
+		}
+	}
+	return byteRate
+}
+
+func (s *streamShare) countUnlimited(minPriority Priority) (total float64) {
+	for _, count := range s.unlimitedCounts[minPriority:] {
+		total += float64(count)
+	}
+	return total
 }

@@ -63,9 +63,10 @@ type streamShare struct {
 	share
 	// subscriptions hold Subscription values, oldest first.
 	subscriptions [priorityCount]list.List
-	// byteRate is what one subscription receives a second. minPriority is above that of the last one that was shed.
-	byteRate    float64
-	minPriority Priority
+	// byteRate is what one subscription receives a second.
+	byteRate float64
+	// unlimitedCounts counts, by priority, the subscriptions that ShedTraffic may remove.
+	unlimitedCounts [priorityCount]int
 }
 
 // NewCapacity returns a Capacity without subscriptions.
@@ -111,6 +112,9 @@ func (c *Capacity[Subscription]) Remove(subscription Subscription) {
 	sponsor := c.sponsors[removed.Sponsor]
 	stream := sponsor.streams[removed.Stream]
 	stream.subscriptions[removed.Priority].Remove(removed.element)
+	if !removed.IsLimited {
+		stream.unlimitedCounts[removed.Priority]--
+	}
 	stream.addCount(removed.Priority, -1)
 	sponsor.addCount(removed.Priority, -1)
 	if stream.totalCount == 0 {
@@ -136,6 +140,9 @@ func (c *Capacity[Subscription]) addEntry(subscription Subscription, request Req
 	weight := float64(max(request.Pay, 1))
 	sponsor.weight += weight - stream.weight
 	stream.weight = weight
+	if !request.IsLimited {
+		stream.unlimitedCounts[request.Priority]++
+	}
 	stream.addCount(request.Priority, 1)
 	sponsor.addCount(request.Priority, 1)
 	c.entries[subscription] = entry{request, stream.subscriptions[request.Priority].PushBack(subscription)}
