@@ -1,12 +1,14 @@
 package issuer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
@@ -50,4 +52,26 @@ func TestReceiptHasTheWeightThatItsEpochCounted(t *testing.T) {
 		require.NoError(t, err)
 		require.InDelta(t, c.expectedWeight, holder.billedWeight, 0, "%+v", c)
 	}
+}
+
+func TestAudiencesThatOverlapBetweenTwoTicksClaimAnOutageOnce(t *testing.T) {
+	const outageLength = 4 * time.Second
+	f := newClaimFixture(t)
+	f.runTicks(traffic.TicksPerEpoch * 3 / 2)
+	first := *f
+	f.request = f.audiences.newRequest(1, 1e9)
+	f.request.keyedSlot, f.request.expiresAt = 0, 1<<50
+	f.renewLease()
+	first.now = first.now.Add(outageLength)
+	require.NoError(t, first.submitOutage(testEpochLength/2+outageLength, outageLength))
+	f.audiences.releaseLease(f.audiences.routes[1], first.request.subscriber, new(apiv1.Ticket))
+	f.audiences.measureLoad()
+	f.runTicks(traffic.TicksPerEpoch / 2)
+	require.NoError(t, f.submitOutage(testEpochLength/2, outageLength))
+	f.runTicks(traffic.TicksPerEpoch)
+	var violation error
+	if claimedMs := f.sumOutageMs(); claimedMs > uint64(outageLength.Milliseconds()) {
+		violation = fmt.Errorf("the receipts claim %d ms for an outage of %s", claimedMs, outageLength)
+	}
+	expectedfailure.Require(t, "overlapping-audiences-double-outage", violation)
 }
