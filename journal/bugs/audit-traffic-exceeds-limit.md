@@ -23,7 +23,11 @@ budgets.
 
 That still breaks this promise, and gives up the ejections. After this fall 1% of three epochs is about 2,700 messages, which is one
 conviction. As the remaining load approaches 0, the samples that are open at the fall exceed any share, so no rule covers every fall.
-One other cause [is fixed](long-samples-empty-the-budget.md). Billed liars were not tried again.
+Two other causes are fixed: [long samples](long-samples-empty-the-budget.md), and [failed ones](silent-relays-exhaust-sentinel.md) that overdrew the sentinel's
+budget at a steady load. Billed liars were not tried again.
+
+**Also seen.** On real processes, at load averages of 250 to 500 on 32 cores, `honest-partitions` reached 2.6% before the second of those fixes, and 1.5% and 1.8%
+after it. Samples were most of it in the run that we inspected. That was not traced.
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

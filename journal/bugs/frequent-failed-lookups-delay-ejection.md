@@ -22,6 +22,19 @@ These are the modelled seats, of 50, that vote to eject:
 | 300 | 50 | 50 | 24 |
 | 600 | 50 | 50 | 50 |
 
+**Tried later, and not kept.** A juror repeated a first dial without a route up to four times within 280 ms, each as a link of its own, and paid
+nothing for a dial without a route. With half of the lookups failing, 10 modelled seats of 190 messages and 50 of 300 voted to eject. These runs on real
+processes ejected the relay, at load averages of 17 to over 300 on 32 cores:
+
+| failed lookups | without the change | with it |
+|---|---|---|
+| None | | 2 of 3 |
+| Half, at random | | 3 of 3 |
+| [One second in five](periodic-failed-lookups-shield-dropper.md) | 4 of 5 | 1 of 6 |
+
+The last row may be a regression, although the model showed a gain there too. It was not traced. In the two runs without the change that we inspected,
+11 and 7 seats of the deciding jury voted to eject, so this network is marginal for periodic failures as well.
+
 What remains is thus the [size that path faults need](path-fault-droppers-stay.md), of which `status` warns.
 
 **Test.** test/reproductions/core/frequent-failed-lookups-delay-ejection.sh.

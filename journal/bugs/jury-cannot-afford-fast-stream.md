@@ -52,7 +52,22 @@ Audit messages stayed under 0.69%. On real processes the last row of the first t
 
 **Rejected by arithmetic.** A proof that seats share must allow for colluders who claim any evidence. At the same error, 17 seats with an e-value of 8 could replace 14
 with 250. That saves a quarter of each seat's samples, and needs nearly every honest seat. Returning a crashed sentinel's share at once lets a window of three
-epochs spend 1.2%, if the sentinel has just emptied its bucket. Returning it after three silent epochs would be sound, and was not tried.
+epochs spend 1.2%, if the sentinel has just emptied its bucket. Returning it after three silent epochs moves that excess to the sentinel's return:
+the panels could spend 0.56%, the sentinel 0.42% and the peers about 0.15%. It would also help only the rows with a crashed sentinel, and was not built.
+
+**Tried later, and not kept.** The messages in flight at a sample's close are most of its cost. A small seat ended each window before a subscriber
+would renew its first ticket, so that the relay stopped after 48 batches. The virtual relays were given that limit too. With 12% loss, 70 ms round trips and
+3.8 million deliveries an epoch:
+
+| messages/s | not ejected, of 40: before, after | audit messages, worst three epochs: before, after |
+|---|---|---|
+| 2,000 | 1, 0 | 0.67%, 0.40% |
+| 2,500 | 26, 3 | 0.68%, 0.68% |
+| 3,000 | 40, 21 | 0.72%, 0.75% |
+| 4,000 | 40, 40 | 0.71%, 0.70% |
+
+At 4,000 messages/s a seat still affords only about seven samples. The change also failed `TestSeatThatSawNoLossKeepsThePolicyRate` and one seed of
+`TestDemoWithoutASentinelEjectsItsDroppers`.
 
 **Workaround.** Keep a sentinel running. It pays for one proof, not 21.
 

@@ -26,5 +26,16 @@ and on how many relays drop at once. The ledger knows only each stream's mean ra
 each. That corrects the rows with 600 relays, and not the first or the last. `sparse` has more traffic than `small-network`, in total and for each
 relay, so no threshold of either is right for both.
 
+**Tried later.** Publishers could report their bursts, so we tested whether those explain the last row. They do not. These are 32 virtual runs of `sparse` with one
+dropper of 11%, and count those whose loss reached 10%:
+
+| not ejected in time | bursty streams | steady streams |
+|---|---|---|
+| As shipped | 15 of 15 | 19 of 21 |
+| The busiest relay drops | 2 of 28 | 2 of 29 |
+| Without the cartel, which may also select another dropper | 0 of 30 | 0 of 32 |
+
+The rows of a column have the same streams and traffic, so no function of the reported traffic is right for all. The outcome depends on which relays drop and collude.
+
 **Test.** `TestTrafficWarningIsExact` in internal/sim/trials, an expected failure in each direction. `TestMoreRelaysNeedMoreTraffic` in
 internal/figures covers the corrected part.
