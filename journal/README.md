@@ -127,7 +127,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [After one overload, other streams' live backups leave no bandwidth for a failover](bugs/other-streams-live-backups-block-failover.md)
 - [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -348,6 +347,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A message is confirmed by a relay that has another run's message under its sequence number](bugs/other-runs-message-counts-as-confirmation.md)
 - [The last rate of another sponsor's finished publisher shields a dropper](bugs/other-sponsors-stale-rate-shields-dropper.md)
+- [After one overload, other streams' live backups leave no bandwidth for a failover](bugs/other-streams-live-backups-block-failover.md)
 - [A relay's outage is paid up to the end of the epoch in which it began](bugs/outage-across-epoch-end-is-paid.md)
 - [A ledger outage across an epoch's end delayed updates by a whole epoch](bugs/outage-delays-pay-update.md)
 - [Service during a ledger outage was charged at the next epoch's price](bugs/outage-service-repriced.md)
@@ -560,4 +560,5 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
 - [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
 - [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
+- [A relay without bandwidth for one subscription of a stream serves them all](bugs/wholly-shed-stream-exceeds-bandwidth.md)
 - [One wrong clock blocks transactions while one of three nodes is down](bugs/wrong-clock-blocks-transactions.md)

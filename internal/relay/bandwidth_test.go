@@ -63,7 +63,8 @@ func TestRateOfAStreamIsKnownBeforeItsFirstSubscriber(t *testing.T) {
 	publisher := f.startPublisher(0)
 	publisher.publishFrames(signBatches(publisher.run, 2, 10_000)...)
 	f.waitForMeasurement()
-	f.subscribeAt(0, nil).skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
+	_, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{})
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
 }
 
 func TestResendBeforeTheFirstSubscriberTakesLittleBandwidth(t *testing.T) {

@@ -1,6 +1,6 @@
 # After one overload, other streams' live backups leave no bandwidth for a failover
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools and a relay's limits, on real processes.
 
@@ -13,6 +13,4 @@ subscription at that relay. Redundant feeds of other streams then take the bandw
 lets a subscription below `minPriority` displace only a redundant feed of its own stream, the case of [live-backups-block-failover](live-backups-block-failover.md).
 By reading, a new primary of that stream is closed too, when it leaves its limited tickets.
 
-**Not tried.** Counting the bandwidth of every stream's lower priorities as free in `ReserveBandwidth`.
-
-**Test.** test/reproductions/core/other-streams-live-backups-block-failover.sh.
+**Fix, cost and tests.** Those of [shed-stream-never-regains-bandwidth](shed-stream-never-regains-bandwidth.md), which has the same cause. In the script no subscriber then stalled.

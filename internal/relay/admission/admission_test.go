@@ -163,13 +163,19 @@ func TestBandwidthIsRefusedExactlyToASubscriptionThatWouldBeShed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		capacity, limit := admission.NewCapacity[int](), float64(rapid.IntRange(0, 3000).Draw(t, "limit"))
 		for index, request := range rapid.SliceOfN(requests, 1, 30).Draw(t, "requests") {
-			sample := request // Capacity knows the rate of a stream only while it has a subscription.
-			sample.IsLimited = true
-			capacity.Admit(-1-index, sample, 100)
 			capacity.ShedTraffic(byteRates, limit)
 			isReserved := capacity.ReserveBandwidth(request)
 			capacity.Admit(index, request, 100)
 			require.Equal(t, !isReserved, slices.Contains(capacity.ShedTraffic(byteRates, limit), index))
 		}
 	})
+}
+
+func TestStreamWhoseSubscriptionsWereAllShedKeepsItsRate(t *testing.T) {
+	capacity, primary := admission.NewCapacity[int](), admission.Request{Stream: 1, Priority: admission.Primary}
+	capacity.Admit(0, primary, 100)
+	require.Equal(t, []int{0}, capacity.ShedTraffic(map[protocol.StreamID]float64{1: 300}, 200))
+	require.False(t, capacity.ReserveBandwidth(primary))
+	require.Empty(t, capacity.ShedTraffic(map[protocol.StreamID]float64{1: 200}, 200))
+	require.True(t, capacity.ReserveBandwidth(primary))
 }

@@ -13,7 +13,7 @@ import (
 // priority it takes the newest, from the stream that has the most traffic for its pay.
 func (c *Capacity[Subscription]) ShedTraffic(byteRates map[protocol.StreamID]float64, limit float64) (removed []Subscription) {
 	var streams []*streamShare
-	c.freeByteRate = limit
+	c.freeByteRate, c.byteRates = limit, byteRates
 	for _, sponsor := range c.sponsors {
 		for id, stream := range sponsor.streams {
 			streams, stream.byteRate = append(streams, stream), byteRates[id]
@@ -54,11 +54,13 @@ func (c *Capacity[Subscription]) ShedTraffic(byteRates map[protocol.StreamID]flo
 
 // ReserveBandwidth reports false for a subscription that ShedTraffic would remove at the rates of its last call.
 func (c *Capacity[Subscription]) ReserveBandwidth(request Request) bool {
-	sponsor := c.sponsors[request.Sponsor]
-	if request.IsLimited || sponsor == nil || sponsor.streams[request.Stream] == nil {
+	if request.IsLimited {
 		return true
 	}
-	stream := sponsor.streams[request.Stream]
+	stream := &streamShare{share: share{weight: request.getWeight()}, byteRate: c.byteRates[request.Stream]}
+	if sponsor := c.sponsors[request.Sponsor]; sponsor != nil {
+		stream = cmp.Or(sponsor.streams[request.Stream], stream)
+	}
 	if deficit := stream.byteRate - c.freeByteRate; stream.byteRate > 0 && deficit > 0 && deficit > c.sumDisplaceableByteRate(stream, request.Priority) {
 		return false
 	}

@@ -33,6 +33,8 @@ type Request struct {
 	IsLimited bool
 }
 
+func (r Request) getWeight() float64 { return float64(max(r.Pay, 1)) }
+
 // Capacity bounds a relay's subscriptions. At the limit it removes one of the lowest priority: the newest, from the
 // sponsor and then the stream that has the most subscriptions for its pay. For a limited ticket it removes the oldest
 // instead, so that no number of tickets makes the relay refuse an auditor.
@@ -41,6 +43,8 @@ type Capacity[Subscription comparable] struct {
 	sponsors map[protocol.SponsorID]*sponsorShare
 	// freeByteRate is the bandwidth that the last ShedTraffic left, without what has been reserved since.
 	freeByteRate float64
+	// byteRates is the argument of the last ShedTraffic. It includes streams without subscriptions.
+	byteRates map[protocol.StreamID]float64
 }
 
 type entry struct {
@@ -134,10 +138,10 @@ func (c *Capacity[Subscription]) addEntry(subscription Subscription, request Req
 	}
 	stream := sponsor.streams[request.Stream]
 	if stream == nil {
-		stream = new(streamShare)
+		stream = &streamShare{byteRate: c.byteRates[request.Stream]}
 		sponsor.streams[request.Stream] = stream
 	}
-	weight := float64(max(request.Pay, 1))
+	weight := request.getWeight()
 	sponsor.weight += weight - stream.weight
 	stream.weight = weight
 	if !request.IsLimited {
