@@ -293,6 +293,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
 - [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
 - [`case show` gives an epoch's whole downtime deduction to its last case](bugs/last-case-bears-all-downtime.md)
+- [Receipts claim more than the downtime in an outage's last epoch](bugs/last-epoch-of-outage-is-overclaimed.md)
 - [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
 - [An issuer that is down for half an epoch loses the receipts of the other issuers' accounts](bugs/late-issuer-loses-claims.md)
 - [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)

@@ -95,8 +95,13 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 // getWaitStart returns the time since which the relay's link has had neither a new request nor a frame.
 func (r *relayState) getWaitStart() time.Time { return getLatest(r.link.requestedAt, r.heardAt) }
 
+// getUnclaimedTime returns the part of the current outage's first deadline that the next Claim covers. No outage includes it.
+func (s *Subscription) getUnclaimedTime() time.Duration {
+	return min(s.route.Deadline, max(0, s.loss.policy.getOutageStart().Sub(s.loss.since)))
+}
+
 // excuseRedialDelay follows the primary's recovery. It may have returned just after the last request that it did not answer.
-// The last backoff is excused, and so is the rest of that time beyond one deadline, which no outage includes.
+// The last backoff is excused, and so is the rest of that time beyond getUnclaimedTime.
 func (s *Subscription) excuseRedialDelay() {
 	loss, dialedAt := &s.loss, s.relays[0].dialedAt
 	if loss.disconnectedAt.IsZero() {
@@ -106,7 +111,7 @@ func (s *Subscription) excuseRedialDelay() {
 	if attemptedAt := loss.connectedAt.Add(-dialAttemptInterval); attemptedAt.After(dialedAt) {
 		unansweredAt = attemptedAt
 	}
-	excusedAt := unansweredAt.Add(s.route.Deadline)
+	excusedAt := unansweredAt.Add(s.getUnclaimedTime())
 	loss.policy.ExcusePeriod(GetEarliest(excusedAt, loss.disconnectedAt), dialedAt)
 	loss.policy.ExcusePeriod(getLatest(excusedAt, dialedAt), loss.connectedAt)
 	loss.disconnectedAt = time.Time{}
@@ -119,9 +124,9 @@ func (s *Subscription) excusePendingRedial(end time.Time) {
 		return
 	}
 	if primary.isOpen() || primary.link != nil && end.Sub(primary.dialedAt) > dialAttemptInterval {
-		s.loss.policy.ExcusePeriod(primary.getWaitStart().Add(s.route.Deadline), end)
+		s.loss.policy.ExcusePeriod(primary.getWaitStart().Add(s.getUnclaimedTime()), end)
 	} else if !s.loss.disconnectedAt.IsZero() {
-		s.loss.policy.ExcusePeriod(s.loss.unansweredAt.Add(s.route.Deadline), end)
+		s.loss.policy.ExcusePeriod(s.loss.unansweredAt.Add(s.getUnclaimedTime()), end)
 	}
 }
 

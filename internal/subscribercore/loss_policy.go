@@ -80,6 +80,9 @@ func (p *LossPolicy) ExtendOutage(now time.Time) {
 	}
 }
 
+// getOutageStart returns the start of currentOutage in this epoch, plus the time that was excused.
+func (p *LossPolicy) getOutageStart() time.Time { return p.outageSeenAt.Add(-p.currentOutage.duration) }
+
 // ExcusePeriod removes the time from start to end from the duration of the epoch's last outage.
 func (p *LossPolicy) ExcusePeriod(start, end time.Time) {
 	if duration := &p.currentOutage.duration; *duration > 0 {

@@ -76,3 +76,12 @@ func TestSlowDialExcusesNoOutage(t *testing.T) {
 	m.publishBatches(600, interval)
 	require.GreaterOrEqual(t, m.closeAndSumOutages()[0], handshakeDelay-2*m.route.Deadline)
 }
+
+func TestDeadlineOfAnEarlierEpochOffsetsNoWait(t *testing.T) {
+	for _, firstPart := range []time.Duration{3 * time.Second, 7 * time.Second, 40 * time.Second} {
+		for _, lastPart := range []time.Duration{time.Second, 5 * time.Second, 10 * time.Second} {
+			claimed := claimOutage(t, behavior{isFrozen: true}, deadline, epochLength-firstPart, epochLength+lastPart)
+			require.LessOrEqual(t, claimed[1], lastPart, "firstPart %v", firstPart)
+		}
+	}
+}

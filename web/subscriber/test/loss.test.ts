@@ -6,8 +6,10 @@ import { LossState, recordPrimaryFault } from "../src/core/loss.js";
 import type { Core } from "../src/core/state.js";
 import { second } from "../src/time.js";
 
-test("an outage ends at the last SYN that the primary did not answer", () => {
-  const deadline = second / 2;
+const deadline = second / 2;
+
+/** Returns the claim for an outage whose first loss in the epoch is at firstLostAt, and whose last dial lasts from 0 to 7 s. */
+function claimOutage(firstLostAt: number): number {
   const core = {
     now: 0,
     timing: { epochLength: 600 * second, deadline },
@@ -17,7 +19,15 @@ test("an outage ends at the last SYN that the primary did not answer", () => {
   core.loss = new LossState(core, 1);
   recordPrimaryFault(core, { kind: LinkEventKind.Closed } as LinkEvent, Fault.Disconnected);
   core.now = 7 * second; // TCP has sent a SYN after 0, 1, 3 and 7 s.
-  for (const lostAt of [deadline, core.now]) core.loss.policy.recordLoss(lostAt, 1, Fault.Disconnected);
+  for (const lostAt of [firstLostAt, core.now]) core.loss.policy.recordLoss(lostAt, 1, Fault.Disconnected);
   for (const kind of [LinkEventKind.Ack, LinkEventKind.Frame]) recordPrimaryFault(core, { kind } as LinkEvent, Fault.None);
-  assert.equal(core.loss.policy.endEpoch().outageTime, 3 * second);
+  return core.loss.policy.endEpoch().outageTime;
+}
+
+test("an outage ends at the last SYN that the primary did not answer", () => {
+  assert.equal(claimOutage(deadline), 3 * second);
+});
+
+test("the deadline of an earlier epoch offsets no wait", () => {
+  assert.equal(claimOutage(0), 3 * second);
 });

@@ -102,15 +102,20 @@ function getWaitStart(relay: RelayState): Time {
   return Math.max(relay.link!.requestedAt, relay.heardAt);
 }
 
+/** Returns the part of the current outage's first deadline that the next claim covers. No outage includes it. */
+function getUnclaimedTime(loss: LossState, deadline: number): number {
+  return Math.min(deadline, Math.max(0, (loss.policy.getOutageStart() ?? loss.since) - loss.since));
+}
+
 /**
  * Follows the primary's recovery. It may have returned just after the last request that it did not answer. The last backoff
- * is excused, and so is the rest of that time beyond one deadline, which no outage includes.
+ * is excused, and so is the rest of that time beyond getUnclaimedTime.
  */
 function excuseRedialDelay({ config, loss, primary: { dialedAt }, timing }: Core): void {
   if (loss.disconnectedAt === undefined) return;
   const retriedTime = loss.connectedAt - dialedAt - dialAttemptInterval;
   const unansweredAt = retriedTime > 0 ? dialedAt + (config.hasSingleDialAttempt ? retriedTime / 2 : retriedTime) : loss.unansweredAt;
-  const excusedAt = unansweredAt + timing.deadline;
+  const excusedAt = unansweredAt + getUnclaimedTime(loss, timing.deadline);
   loss.policy.excusePeriod(Math.min(excusedAt, loss.disconnectedAt), dialedAt);
   loss.policy.excusePeriod(Math.max(excusedAt, dialedAt), loss.connectedAt);
   loss.disconnectedAt = undefined;
@@ -121,8 +126,8 @@ function excusePendingRedial({ loss, relays, timing }: Core, end: Time): void {
   const primary = relays.find(({ id }) => id === loss.relay);
   if (!primary || (primary.link && !primary.link.isAwaitingResponse)) return;
   if (primary.isOpen || (primary.link && end - primary.dialedAt > dialAttemptInterval)) {
-    loss.policy.excusePeriod(getWaitStart(primary) + timing.deadline, end);
-  } else if (loss.disconnectedAt !== undefined) loss.policy.excusePeriod(loss.unansweredAt + timing.deadline, end);
+    loss.policy.excusePeriod(getWaitStart(primary) + getUnclaimedTime(loss, timing.deadline), end);
+  } else if (loss.disconnectedAt !== undefined) loss.policy.excusePeriod(loss.unansweredAt + getUnclaimedTime(loss, timing.deadline), end);
 }
 
 /**

@@ -98,6 +98,11 @@ export class LossPolicy {
     this.outageSeenAt = now;
   }
 
+  /** Returns the start of the current outage in this epoch, plus the time that was excused. */
+  getOutageStart(): Time | undefined {
+    return this.outageSeenAt === undefined ? undefined : this.outageSeenAt - this.currentOutage.duration;
+  }
+
   /** Removes the time from start to end from the duration of the epoch's last outage. */
   excusePeriod(start: Time, end: Time): void {
     const { currentOutage, outageSeenAt } = this;
