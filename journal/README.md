@@ -115,6 +115,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
+- [A closure just before a ledger outage ends with a possible gap](bugs/closure-before-ledger-outage-gives-gap.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
@@ -136,6 +137,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
+- [A subscription that begins just after a takeover gets a possible gap](bugs/subscription-after-takeover-gets-late-gap.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)

@@ -349,10 +349,25 @@ and resume. Each ledger node has its own writers, readers and event watcher, whi
 duplicate transactions. Deposits run out, and four relays file false flags. A second sponsor reports traffic that does not
 exist, so that the audit budget pays for juries.
 
-## Reports of `gaps` that were not traced
+## Violations in longer runs
 
-Each appeared in one run.
+| run | check | result |
+|---|---|---|
+| Seed 13, 30 faults | `deductions` | [Fixed](bugs/last-epoch-of-outage-is-overclaimed.md). One repeat passed, as did two runs with four partitions each, but so had two before the fix |
+| Seed 1, 20 pauses | `stopped_time` | [Open](bugs/late-round-lengthens-paid-stop.md) |
+| The same, once | `held_pay` | Not reproduced in two more runs, and the record is lost. By reading, the check is wrong: `sumUnreleasedPay` takes `undecided_ms` as served, and the ledger does not. It is unchanged |
+| The same, once | `gaps` | [Open](bugs/subscription-after-takeover-gets-late-gap.md) |
+| Seed 626921849, 50 faults | `gaps` | [Open](bugs/closure-before-ledger-outage-gives-gap.md) |
+| Seed 4, with five times the shared outages, all on old disks | `gaps` | Repeated on a later commit, where it began before any restore. A publisher starts a run with a possible gap every 10 s |
 
-- Seed 626921849 with 50 faults: the whole ledger went down 0.3 s after a closure, and all three subscriptions ended with an uncertain gap. The relays may not have learned of the closure, which the check does not consider.
-- Seed 4, with five times the usual shared outages, all on old disks: a restore lost a move, and over the next 42 s two publishers started four runs with a possible gap. Relays of the lost route may never have
-  learned of it, and could then give no proof.
+That repeat also had four reports of `stopped_time` for one shared outage on old disks, which were not traced.
+
+## Independent check of cf79149 and e769c19
+
+| change | verdict |
+|---|---|
+| `gaps` permits one for a move without a majority | Upheld. docs/publisher.md states it, and [the open bug](bugs/replaced-majority-gives-gap.md) has its own expected failure. The check asks for a lost majority at one instant, not for 5 s, because a redial can take that long |
+| A half-open link counts as not answering | Upheld. Planted gaps with another stream's link, or after the link's timeout, are reported |
+| A new relay counts as not answering for a grace | Too loose. It passed a gap after two moves without any fault, and one after a single old disk. It now needs a fault of the ledger or of that relay |
+| The short run logs one carried share in `served_time` | Too loose. A stop at a ledger fault explained a share in any later stop of that relay. The settlement must now precede that stop's end. The logged case had no expected failure, and now has `TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn`. The short run cannot require the failure, which depends on timing. `make robustness` fails on it |
+| e769c19 | By reading, it loosens nothing: three failed samples imply the sample that the test required before |

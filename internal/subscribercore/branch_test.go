@@ -1,11 +1,13 @@
 package subscribercore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -27,6 +29,28 @@ func (m *model) skipRun() {
 func (m *model) subscribeInFirstRun() {
 	m.publishBatches(1, time.Second)
 	m.subscribe(Config{})
+}
+
+func TestBranchBeforeTheStartGivesNoGapDespiteAFastPublisherClock(t *testing.T) {
+	countGaps := func(skew time.Duration) int {
+		m := newModel(t, 1, 4)
+		m.publisherSkew = skew
+		m.publishBatches(3, time.Second)
+		superseded := m.latest
+		m.publisherSkew = 0
+		m.startPublisher(true)
+		m.publishBatches(1, time.Second)
+		m.subscribe(Config{})
+		m.publishBatches(1, time.Second)
+		m.announceBranches(superseded)
+		return len(m.listActions(ActionGap))
+	}
+	require.Zero(t, countGaps(0))
+	var violation error
+	if gapCount := countGaps(6 * time.Second); gapCount > 0 {
+		violation = fmt.Errorf("gap count is %d, expected 0", gapCount)
+	}
+	expectedfailure.Require(t, "subscription-after-takeover-gets-late-gap", violation)
 }
 
 func TestBranchScenarios(t *testing.T) {

@@ -26,6 +26,9 @@ The opposite error remains too. A relay that serves only during a late round bet
 **Failed attempt.** Leaving that time undecided at the settlement, by removing the first line of `carryUndecidedTime`. `TestKeepaliveThatAnElectionLostCostsNoPayBeforeAnOutage` failed: a relay that
 ran through the interruption has the same log, and would lose that pay if it then stayed down for three epochs.
 
+**Second attempt.** Paying that time only when it expires, so that a return within three epochs dates it. `stopped_time` then passed in one run of the seed below, but so did a run without the change.
+The same test failed, because the honest relay's pay comes three epochs late. A dead relay was still paid, now too late for claims to reach, and `unobserved_time` reported two charges.
+
 **Not built.** Only publishers can tell a relay that is cut off from one whose ledger is paused; the relay sees timeouts in both cases. They would have to report failures in observed time, and one that
 is itself cut off would then take an honest relay's pay.
 
@@ -33,3 +36,5 @@ is itself cut off would then take an honest relay's pay.
 `TestShortRunKeepsEveryPromise` logs a stop with an old disk, or near an epoch's end, that is within the check's limit without the delay.
 It also logs one carried share of a stopped relay, of up to a grace less an interval, if a ledger fault began with the stop. `served_time` reported that in five of ten runs.
 With `--seed 1 --scenario plain --networks 1 --episodes pause --faults 20`, `stopped_time` also reports stops of 18 s of which only 13 s are unpaid, and does not name this bug.
+In that record four relays were killed 0.5 s into a round of 4.8 s. An epoch ended 0.2 s before their return and paid each for 3.75 s, without which the check passes.
+`TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn` is the expected failure for that share.

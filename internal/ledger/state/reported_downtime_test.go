@@ -78,6 +78,20 @@ func TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound(t *testing.T) {
 	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation)
 }
 
+func TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	stoppedAt := network.GetTime()
+	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+	runOutage(network, epochLength, 1)
+	reportDowntime(network, nil, stoppedAt, network.GetTime())
+	network.AdvanceEpochs(1)
+	var violation error
+	if unpaidMs, expectedMs := sumUnpaidMs(network, 1), int64(630_000-12_000-10_000); unpaidMs < expectedMs {
+		violation = fmt.Errorf("a stop of 630 s left %d ms unpaid, expected %d", unpaidMs, expectedMs)
+	}
+	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation)
+}
+
 // Times are seconds after the start of the schedule.
 type interruptedStop struct {
 	epochEnd, gapStart, gapEnd, stopStart, stopEnd, reportDelay int64

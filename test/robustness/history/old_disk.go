@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -103,9 +104,17 @@ func (h *History) mayLackAssignment(stream string, relayID uint32, at time.Durat
 	routes := h.listRoutes(stream)
 	for index := 1; index < len(routes); index++ {
 		previous, next := routes[index-1], routes[index]
-		if !slices.Contains(previous.RelayIDs, relayID) && slices.Contains(next.RelayIDs, relayID) && next.Start <= at && at <= h.getViewDeadline(previous.End) {
+		if !slices.Contains(previous.RelayIDs, relayID) && slices.Contains(next.RelayIDs, relayID) && next.Start <= at && at <= h.getViewDeadline(previous.End) &&
+			h.mayDelayView(relayID, Interval{next.Start - h.getGrace(), at}) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayDelayView reports whether the ledger or the relay had a fault in period.
+func (h *History) mayDelayView(relayID uint32, period Interval) bool {
+	return h.hasOutage(relayID, period) || slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+		return strings.HasPrefix(fault.Kind, "ledger ") && fault.overlaps(period)
+	})
 }

@@ -40,12 +40,24 @@ func TestGapWithinARunNeedsAnOldDiskAndALostMajority(t *testing.T) {
 		"two gaps for one return":  {func(h *History) { addGap(h, 19) }, false},
 		"two gaps for two returns": {func(h *History) { addSecondReturn(h); addGap(h, 19) }, true},
 		"repeated gap":             {func(h *History) { addSecondReturn(h); addGap(h, 9) }, false},
-		"old disk and a new relay": {func(h *History) { moveRelay3(h, 18); h.RelayOutages = h.RelayOutages[:1] }, true},
-		"old disk after a move":    {func(h *History) { moveRelay3(h, 3); h.RelayOutages = h.RelayOutages[:1] }, false},
-		"move without a majority":  {func(h *History) { moveRelay3(h, 15); h.RelayOutages[0].HasOldDisk = false }, true},
-		"move before the outages":  {func(h *History) { moveRelay3(h, 3); h.RelayOutages[0].HasOldDisk = false }, false},
-		"move with a majority":     {func(h *History) { moveRelay3(h, 15); h.RelayOutages = h.RelayOutages[1:] }, false},
-		"gap long after it":        {func(h *History) { h.PublisherRuns[0].WriteTimes[0] = 40 * time.Second }, false},
+		"old disk and a new relay": {func(h *History) { moveRelay3(h, 18); h.RelayOutages = h.RelayOutages[:1] }, false},
+		"old disk and a new relay whose view may lag": {func(h *History) {
+			moveRelay3(h, 18)
+			h.RelayOutages, h.Faults = h.RelayOutages[:1], []Fault{{Interval: newInterval(17, 19), Kind: "ledger pause"}}
+		}, true},
+		"two moves without a fault": {func(h *History) {
+			moveRelay3(h, 15)
+			h.RelayOutages, h.Routes = nil, append(h.Routes[:1], &Route{newInterval(15, 20), "s", []uint32{1, 4, 5}}, &Route{newInterval(20, 100), "s", []uint32{6, 4, 5}})
+		}, false},
+		"another stream's half-open link": {func(h *History) {
+			h.RelayOutages, h.Cuts = h.RelayOutages[:1], []Cut{{newInterval(18, 19), 2, "other"}}
+		}, false},
+		"half-open link after its timeout": {func(h *History) { h.RelayOutages, h.Cuts = h.RelayOutages[:1], []Cut{{newInterval(12, 13), 2, "s"}} }, false},
+		"old disk after a move":            {func(h *History) { moveRelay3(h, 3); h.RelayOutages = h.RelayOutages[:1] }, false},
+		"move without a majority":          {func(h *History) { moveRelay3(h, 15); h.RelayOutages[0].HasOldDisk = false }, true},
+		"move before the outages":          {func(h *History) { moveRelay3(h, 3); h.RelayOutages[0].HasOldDisk = false }, false},
+		"move with a majority":             {func(h *History) { moveRelay3(h, 15); h.RelayOutages = h.RelayOutages[1:] }, false},
+		"gap long after it":                {func(h *History) { h.PublisherRuns[0].WriteTimes[0] = 40 * time.Second }, false},
 	} {
 		h := &History{
 			Routes:        []*Route{{newInterval(0, 100), "s", []uint32{1, 2, 3}}},

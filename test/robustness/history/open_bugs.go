@@ -75,6 +75,9 @@ func (h *History) removeUndatedShares() {
 		}
 		isRemoved := map[uint32]bool{}
 		for _, settlement := range h.ListSettlements() {
+			if h.getEpochInterval(settlement).End > outage.StoppedUntil {
+				break
+			}
 			for _, charge := range settlement.GetCharges() {
 				id, index := charge.GetStreamId(), slices.Index(charge.GetRelayIds(), outage.RelayID)
 				if index < 0 || isRemoved[id] || charge.GetCarriedServiceMs() == 0 || h.getEpochInterval(settlement).Start < outage.Start+h.getGrace() {

@@ -21,15 +21,23 @@ func TestLateRoundExplainsOneCarriedShareOfAStoppedRelay(t *testing.T) {
 		epochs                []int
 		carriedMs             int64
 		hasFault, isExplained bool
+		edit                  func(*History)
 	}{
-		"within the grace": {[]int{2}, 5000, true, true},
-		"whole grace":      {[]int{2}, 6000, true, false},
-		"paid twice":       {[]int{2, 3}, 2000, true, false},
-		"no ledger fault":  {[]int{2}, 2000, false, false},
+		"within the grace": {[]int{2}, 5000, true, true, nil},
+		"whole grace":      {[]int{2}, 6000, true, false, nil},
+		"paid twice":       {[]int{2, 3}, 2000, true, false, nil},
+		"no ledger fault":  {[]int{2}, 2000, false, false, nil},
+		"later stop without a ledger fault": {[]int{4}, 2000, true, false, func(h *History) {
+			h.RelayOutages[0].End, h.RelayOutages[0].StoppedUntil = 12*time.Second, 12*time.Second
+			h.RelayOutages[1] = RelayOutage{Interval: newInterval(20, 60), RelayID: 1, StoppedUntil: time.Minute}
+		}},
 	} {
 		h := newExcusedTimeHistory()
 		h.Final, h.RelayOutages[0].StoppedUntil = &FinalState{}, time.Hour
 		h.InitialStakes, h.ListSettlements()[0].Payments[0].UndecidedMs = map[uint32]uint64{1: 1}, 7000
+		if planted.edit != nil {
+			planted.edit(h)
+		}
 		if !planted.hasFault {
 			h.Faults = nil
 		}
