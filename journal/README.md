@@ -128,6 +128,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
+- [After many relays return on old disks, a publisher causes a possible gap every 10 s](bugs/old-disks-repeat-possible-gap.md)
 - [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)

@@ -358,7 +358,7 @@ exist, so that the audit budget pays for juries.
 | The same, once | `held_pay` | Not reproduced in two more runs, and the record is lost. By reading, the check is wrong: `sumUnreleasedPay` takes `undecided_ms` as served, and the ledger does not. It is unchanged |
 | The same, once | `gaps` | [Open](bugs/subscription-after-takeover-gets-late-gap.md) |
 | Seed 626921849, 50 faults | `gaps` | [Open](bugs/closure-before-ledger-outage-gives-gap.md) |
-| Seed 4, with five times the shared outages, all on old disks | `gaps` | Repeated on a later commit, where it began before any restore. A publisher starts a run with a possible gap every 10 s |
+| Seed 4, with five times the shared outages, all on old disks | `gaps` | [Open](bugs/old-disks-repeat-possible-gap.md). It needs no restore |
 
 That repeat also had four reports of `stopped_time` for one shared outage on old disks, which were not traced.
 

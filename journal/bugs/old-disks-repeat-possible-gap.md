@@ -1,0 +1,20 @@
+# After many relays return on old disks, a publisher causes a possible gap every 10 s
+
+Status: open
+
+**Found by.** The history checker's `gaps`, on seed 4 with a changed `injectRelayFaults`: every second relay fault is a shared outage, always on old disks.
+
+**Promise.** A subscriber that keeps up has no gap while one reachable relay is honest. Each move or return on an old disk explains at most one.
+
+**Symptom.** With one or two of its five relays down, a publisher logged "too few of the previous route's 5 relays have answered" three times, 10 s apart. Each started a run with a possible gap.
+Once the subscriber got nothing for about 20 s. No message was lost. It showed in two of two runs, the second with `--faults 50`.
+
+**Cause.** Not found. The period fits this cycle: a relay acknowledges nothing for 5 s, `retryFeed` attaches it again, it still states `may_have_forgotten`, and `advanceRouteChange` gives up 5 s later.
+A relay clears that field only on the publisher's frame of its highest run, which `maySendGeneration` can hold back.
+
+**Wrong guess.** A restore that lost a move, as in the first run. In the second the repeats began before any restore.
+
+**Failed attempts.** The publisher's model did not repeat a gap in 1,500 random schedules of old disks and copies between peers. Its relays answer at once, unlike real ones.
+Two runs with `--faults 32` and a build that logged each feed's state did not show the period.
+
+**Test.** No deterministic test shows it yet, so it has no expected failure. `gaps` reports it.
