@@ -360,7 +360,7 @@ exist, so that the audit budget pays for juries.
 | Seed 626921849, 50 faults | `gaps` | [Open](bugs/closure-before-ledger-outage-gives-gap.md) |
 | Seed 4, with five times the shared outages, all on old disks | `gaps` | [Open](bugs/old-disks-repeat-possible-gap.md). It needs no restore |
 
-That repeat also had four reports of `stopped_time` for one shared outage on old disks, which were not traced.
+All three repeats of seed 4 also failed `stopped_time` for one shared outage on old disks, and one failed `served_time`. Those were not traced.
 
 ## Independent check of cf79149 and e769c19
 

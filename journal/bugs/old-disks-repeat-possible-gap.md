@@ -9,12 +9,13 @@ Status: open
 **Symptom.** With one or two of its five relays down, a publisher logged "too few of the previous route's 5 relays have answered" three times, 10 s apart. Each started a run with a possible gap.
 Once the subscriber got nothing for about 20 s. No message was lost. It showed in two of two runs, the second with `--faults 50`.
 
-**Cause.** Not found. The period fits this cycle: a relay acknowledges nothing for 5 s, `retryFeed` attaches it again, it still states `may_have_forgotten`, and `advanceRouteChange` gives up 5 s later.
-A relay clears that field only on the publisher's frame of its highest run, which `maySendGeneration` can hold back.
+**Cause, in part.** A build that logged each feed's state showed this cycle once: a relay acknowledges nothing for 5 s, `retryFeed` attaches it again, it still states `may_have_forgotten`, and `advanceRouteChange` gives up 5 s later.
+A relay clears that field only on the publisher's frame of its highest run, and the publisher does not remember that its new run has answered it.
+Why the relays took no frame is unknown. The first two runs lacked the fix of [raised-run-deadlocks-publisher](raised-run-deadlocks-publisher.md), which may explain them.
+The logged cycle had that fix, and followed half-open connections. Both runs of that build, with `--faults 32`, also had one other gap that `gaps` reported.
 
 **Wrong guess.** A restore that lost a move, as in the first run. In the second the repeats began before any restore.
 
 **Failed attempts.** The publisher's model did not repeat a gap in 1,500 random schedules of old disks and copies between peers. Its relays answer at once, unlike real ones.
-Two runs with `--faults 32` and a build that logged each feed's state did not show the period.
 
 **Test.** No deterministic test shows it yet, so it has no expected failure. `gaps` reports it.
