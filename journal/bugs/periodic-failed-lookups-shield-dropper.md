@@ -1,6 +1,6 @@
 # A refusing relay keeps its streams if the lookups of its name fail for one second in five
 
-Status: fixed
+Status: open
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -18,7 +18,7 @@ with two verdicts of `unpaid`. It had kept 31% and 29% of five epochs' pay, with
 4. Handshakes every `T/40` took a third of the budget, although only samples showed the fault.
 5. Three handshakes in a row without a route ended the seat with a ballot that cannot eject. Any rate of failures soon produces three.
 
-**Fix.**
+**Fixed in part.**
 
 1. If only the confirming dial lacks a route, the sample dials again, up to four times and within the same deadline. It counts as routed only once such a dial has had
    a route and failed. Each dial is a link of its own, so unlike the [earlier attempt](repeated-dial-hides-missing-route.md) none hides a missing route.
@@ -34,4 +34,7 @@ and the single penalty it did so in only one of two runs.
 **Cost.** A relay that refuses, and then loses its name, is suspended up to `T/2` later. In this network the ejection takes over three epochs, and
 [half of the lookups](frequent-failed-lookups-delay-ejection.md) still shield the relay.
 
-**Tests.** `TestFrequentFailedLookupsShieldNoRefusingRelay` and `TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial` in internal/audit.
+**What remains.** Two runs were too few to call it fixed. On a loaded machine the relay outlasted six epochs in 4 of 10 runs, and in 3 of 7 at 5d4c705. In the six runs whose pay was read it kept none.
+
+**Tests.** test/reproductions/core/periodic-failed-lookups-shield-dropper.sh shows the rest in some runs. The fixed part has
+`TestFrequentFailedLookupsShieldNoRefusingRelay` and `TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial` in internal/audit.
