@@ -108,6 +108,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 
 ### Open
 
+- [Accounts that add subscriptions in an epoch multiply their claims, so a relay that loses 0.8% loses pay](bugs/added-subscriptions-multiply-loss.md)
 - [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
