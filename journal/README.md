@@ -108,7 +108,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 
 ### Open
 
-- [Accounts that add subscriptions in an epoch multiply their claims, so a relay that loses 0.8% loses pay](bugs/added-subscriptions-multiply-loss.md)
 - [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
@@ -161,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An accused honest relay whose streams closed got no others, and its case and held pay stayed](bugs/accused-relay-never-gets-streams.md)
 - [An added issuer doubles a stream's audience for three epochs, so a dropper keeps half of its pay](bugs/added-issuer-dilutes-receipts.md)
 - [A slow reader loses its backlog when an added relay becomes its primary](bugs/added-relay-drops-backlog.md)
+- [Accounts that add subscriptions in an epoch multiply their claims, so a relay that loses 0.8% loses pay](bugs/added-subscriptions-multiply-loss.md)
 - [Pages of relays by address omit or repeat a relay whose address changes](bugs/address-pages-skip-relay.md)
 - [Idle anonymous connections exclude funded callers from every node](bugs/anonymous-connections-exclude-admin.md)
 - [A running relay loses pay if its positions change just after a ledger outage](bugs/assignment-after-ledger-outage-is-unpaid.md)

@@ -72,8 +72,8 @@ type claimedTime struct {
 	epoch        protocol.Epoch
 	durationMs   int64
 	receiptCount uint8
-	// billedWeight is the greatest with which a tick of the epoch counted the lease, as in the peak load, or 0.
-	billedWeight float32
+	// billedWeight is the lease's mean over the tickCount ticks of the epoch that counted it as billed, or 0.
+	billedWeight, tickCount float32
 }
 
 func (l *lease) openClaims(epoch protocol.Epoch) *claimedTime {

@@ -44,8 +44,10 @@ func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch) {
 	t.visitAudiences(func(a *audience) {
 		for _, held := range a.leases {
-			claimed := held.openClaims(epoch)
-			claimed.billedWeight = max(claimed.billedWeight, float32(held.billedWeight))
+			if claimed := held.openClaims(epoch); held.billedWeight > 0 {
+				claimed.tickCount++
+				claimed.billedWeight += (float32(held.billedWeight) - claimed.billedWeight) / claimed.tickCount
+			}
 		}
 	})
 }

@@ -38,7 +38,7 @@ func TestSubscriptionsBetweenTwoTicksClaimAnOutageOnce(t *testing.T) {
 }
 
 func TestReceiptHasTheWeightThatItsEpochCounted(t *testing.T) {
-	for _, c := range []struct{ firstWeight, lastWeight, laterWeight, expectedWeight float64 }{{0.25, 0.25, 1, 0.25}, {1, 0.25, 0.25, 1}, {0.25, 1, 1, 1}} {
+	for _, c := range []struct{ firstWeight, lastWeight, laterWeight, expectedWeight float64 }{{0.25, 0.25, 1, 0.25}, {1, 0.25, 0.25, 0.625}, {0.25, 1, 1, 0.625}} {
 		f := newClaimFixture(t)
 		held := f.audiences.audiences[1].leases[f.request.subscriber]
 		f.runTicks(traffic.TicksPerEpoch - 1)
@@ -50,7 +50,7 @@ func TestReceiptHasTheWeightThatItsEpochCounted(t *testing.T) {
 		f.runTicks(1)
 		holder, err := f.audiences.claimTime(f.newOutageReceipt(time.Minute, time.Second), f.request.subscriber, testEpochLength)
 		require.NoError(t, err)
-		require.InDelta(t, c.expectedWeight, holder.billedWeight, 0, "%+v", c)
+		require.InDelta(t, c.expectedWeight, holder.billedWeight, 1e-6, "%+v", c)
 	}
 }
 

@@ -1,6 +1,6 @@
 # Accounts that add subscriptions in an epoch multiply their claims, so a relay that loses 0.8% loses pay
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [lowered-billed-weight-pays-dropper](lowered-billed-weight-pays-dropper.md), on real processes.
 
@@ -13,6 +13,8 @@ That fix is the likely origin: the second release withheld nothing, and neither 
 **Cause** (read). An account's weights add up to 2 at every tick, and so in the peak load. `recordBilledWeights` (internal/issuer/billed_weight.go) gives each receipt the greatest
 weight of its epoch, and those add up to 2 + 4/3 + 12/9, or 2.3 times as much.
 
-**Not tried.** Scaling an account's receipts so that their weights add up to at most its greatest sum at one tick.
+**Fix.** A receipt has its lease's mean weight in the epoch. The weights times their durations then add up to the mean load, which cannot exceed the peak.
 
-**Test.** test/reproductions/core/added-subscriptions-multiply-loss.sh.
+**Cost.** Weights that fall early in an epoch lower its claims, so a dropper keeps more of that epoch's pay.
+
+**Test.** `TestReceiptHasTheWeightThatItsEpochCounted` in internal/issuer.

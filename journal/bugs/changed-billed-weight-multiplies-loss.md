@@ -12,7 +12,7 @@ end. Receipts withhold 2,229 and 4,152 of that epoch's 20,000 in two runs, and n
 **Cause** (read). `weighBilledLeases` (internal/issuer/billed_weight.go) gives each of the 50 the weight 0.04 during the epoch, and 1 once the median account has changed. `addReceipt`
 takes the weight at the receipt's arrival, and `CloseEpochs` divides it by the sum of the earlier weights. Any rise of a weight between an epoch's last tick and the receipt has that effect.
 
-**Fix.** A lease keeps the greatest weight with which a tick of each epoch counted it, and its receipts for that epoch have that weight. The last tick's weight
+**Fix.** A lease keeps the mean weight with which each epoch's ticks counted it, and its receipts for that epoch have that weight. The last tick's weight
 [paid droppers](lowered-billed-weight-pays-dropper.md).
 
 **Cost.** One more pass over the leases at each tick. A lease that no tick of the epoch counted, as after an issuer's restart, has its current weight.

@@ -13,8 +13,8 @@ Without the new accounts they withhold 18,990. The second release has the fault 
 **Cause** (read). The new median lowers the weight of the first accounts from 1 to 0.04 (`weighBilledLeases`, internal/issuer/billed_weight.go). `recordBilledWeights` gives their
 receipts the weight of the epoch's last tick, while `measurePeaks` divides by the greatest load of any tick, which counted them with 1. The claim is a 25th of the loss.
 
-**Fix.** A receipt has the greatest weight that a tick of its epoch counted, as the peak load has.
+**Fix.** A receipt has the mean weight that its epoch's ticks counted. The greatest weight [cost honest relays pay](added-subscriptions-multiply-loss.md).
 
-**Cost.** If one account's weight falls in an epoch while another's rises, their shares can add up to more than the peak.
+**Cost.** Weights that fall early in an epoch lower its claims, as an audience that leaves early does.
 
 **Test.** `TestReceiptHasTheWeightThatItsEpochCounted` in internal/issuer.
