@@ -1,11 +1,15 @@
 package publishercore
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -67,4 +71,39 @@ func TestStreamFlowsThroughOneRebootedRelayWithoutSharedTime(t *testing.T) {
 	p.publishAll("a")
 	w.advanceTime(2 * ProgressTimeout)
 	require.Contains(t, w.readStream(0, wire.Position{}), "a")
+}
+
+func (p *testPublisher) countGapWarnings() (count int) {
+	for _, warning := range p.warnings {
+		if strings.Contains(warning.Error(), "a new run starts with a possible gap") {
+			count++
+		}
+	}
+	return count
+}
+
+// Relays 0 to 3 get the proof of an empty run from a subscriber of relay 4, so they discard the batch of the run before it.
+func TestReturnOnOldDisksCausesOnePossibleGap(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	p := w.startPublisher()
+	p.disconnectRelays(0, 1, 2, 3, 4)
+	w.restoreDisks(0, 1, 2, 3, 4)
+	p.publishAll("a")
+	p.connectRelays(4)
+	w.advanceTime(ProgressTimeout + time.Second)
+	require.Equal(t, 1, p.countGapWarnings())
+	p.disconnectRelays(4)
+	for index := range 4 {
+		w.relays[index].latest, w.relays[index].proof = w.relays[4].latest, w.relays[4].proof
+		w.relays[index].log.RaiseRun(w.relays[4].latest.GetRun(), w.relays[4].proof, protocol.NewTimestamp(w.now))
+	}
+
+	p.warnings = nil
+	p.connectRelays(0, 1, 2, 3)
+	w.advanceTime(time.Minute)
+	var violation error
+	if count := p.countGapWarnings(); count > 1 {
+		violation = fmt.Errorf("one return on old disks started %d runs with a possible gap in a minute", count)
+	}
+	expectedfailure.Require(t, "old-disks-repeat-possible-gap", violation)
 }

@@ -11,11 +11,14 @@ Once the subscriber got nothing for about 20 s. No message was lost. It showed i
 
 **Cause, in part.** A build that logged each feed's state showed this cycle once: a relay acknowledges nothing for 5 s, `retryFeed` attaches it again, it still states `may_have_forgotten`, and `advanceRouteChange` gives up 5 s later.
 A relay clears that field only on the publisher's frame of its highest run, and the publisher does not remember that its new run has answered it.
-Why the relays took no frame is unknown. The first two runs lacked the fix of [raised-run-deadlocks-publisher](raised-run-deadlocks-publisher.md), which may explain them.
+Why those relays took no frame was not logged. The first two runs lacked the fix of [raised-run-deadlocks-publisher](raised-run-deadlocks-publisher.md), which may explain them.
 The logged cycle had that fix, and followed half-open connections. Both runs of that build, with `--faults 32`, also had one other gap that `gaps` reported.
+
+**Cause in the model.** One schedule gives the same cycle without end, with honest relays. They lack a batch of run 1, and have a subscriber's proof of run 2, which has no batch. The publisher is at run 3.
+They discard the batch, and `maySendGeneration` holds back run 3 until they acknowledge it. The earlier fix releases only the runs through the one that a relay shows, and run 2 has no frame to send. Nothing is confirmed meanwhile.
 
 **Wrong guess.** A restore that lost a move, as in the first run. In the second the repeats began before any restore.
 
 **Failed attempts.** The publisher's model did not repeat a gap in 1,500 random schedules of old disks and copies between peers. Its relays answer at once, unlike real ones.
 
-**Test.** No deterministic test shows it yet, so it has no expected failure. `gaps` reports it.
+**Test.** `TestReturnOnOldDisksCausesOnePossibleGap` in internal/publishercore is an expected failure: six possible gaps in a minute.
