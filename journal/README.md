@@ -129,7 +129,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [After many relays return on old disks, a publisher causes a possible gap every 10 s](bugs/old-disks-repeat-possible-gap.md)
 - [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
@@ -344,6 +343,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`GetNodeStatus` of a closed client does not return `ErrClosed`](bugs/node-status-after-close.md)
 - [A column of notes absorbs the thousands of an unquoted amount](bugs/notes-column-absorbs-digit-group.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
+- [After many relays return on old disks, a publisher causes a possible gap every 10 s](bugs/old-disks-repeat-possible-gap.md)
 - [A wiped node of the second release stopped after it loaded an upgraded peer's snapshot](bugs/old-node-diverges-after-snapshot.md)
 - [A rollback after `activate-rules` undid it silently, and then stopped the ledger](bugs/old-release-reruns-activated-log.md)
 - [A subscriber's old loss report suppresses its new ones](bugs/old-reports-mute-subscribers.md)

@@ -70,6 +70,8 @@ type feed struct {
 	isUnassigned bool
 	// hasFailedAttach means that the relay's last answer, on any connection, was a refusal or invalid.
 	hasFailedAttach bool
+	// hasForkEnd means that the relay's last accepted Ack set fork_end, which a relay of the second release omits.
+	hasForkEnd bool
 
 	followsRun, hasRunEnd, hasBackpressure   bool
 	needsAttach, needsStatement, isScheduled bool
@@ -174,6 +176,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		feed.state = feedAttaching
 		return err
 	}
+	feed.hasForkEnd = state.ForkEnd != nil
 	s.recordFork(feed, protocol.Sequence(state.GetForkEnd()))
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
@@ -244,8 +247,11 @@ func (s *Stream) hasOutput(feed *feed) bool {
 // maySendGeneration holds back a later run until the relay has answered the batches of the one before. An Ack
 // shows only the relay's highest run, so it would hide that another publisher's run had taken their sequence numbers.
 // A relay that already follows the later run never answers them: it takes them only to fill the gap that this run shows.
+// That run may have no frame left to send, so a relay whose fork_end would show the other publisher gets every later run too.
 func (s *Stream) maySendGeneration(feed *feed, generation wire.Generation) bool {
-	return generation <= wire.GetGeneration(feed.sent) || feed.followsRun && generation <= feed.generation ||
+	sentGeneration := wire.GetGeneration(feed.sent)
+	followsLaterRun := feed.followsRun && feed.generation > sentGeneration
+	return generation <= sentGeneration || followsLaterRun && (generation <= feed.generation || feed.hasForkEnd) ||
 		feed.sent <= max(feed.acknowledged, feed.resumedAfter, feed.discardedUntil)
 }
 

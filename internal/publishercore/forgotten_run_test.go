@@ -1,14 +1,12 @@
 package publishercore
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -82,8 +80,9 @@ func (p *testPublisher) countGapWarnings() (count int) {
 	return count
 }
 
-// Relays 0 to 3 get the proof of an empty run from a subscriber of relay 4, so they discard the batch of the run before it.
-func TestReturnOnOldDisksCausesOnePossibleGap(t *testing.T) {
+// restoreRelaysAfterEmptyRun connects relays 0 to 3 on old disks. They have the proof of an empty run from a subscriber of
+// relay 4, so they discard message "a" of the run before it.
+func restoreRelaysAfterEmptyRun(t *testing.T) (*world, *testPublisher) {
 	w := newWorldWithSharedTime(t)
 	p := w.startPublisher()
 	p.disconnectRelays(0, 1, 2, 3, 4)
@@ -100,10 +99,28 @@ func TestReturnOnOldDisksCausesOnePossibleGap(t *testing.T) {
 
 	p.warnings = nil
 	p.connectRelays(0, 1, 2, 3)
+	return w, p
+}
+
+func TestReturnOnOldDisksCausesOnePossibleGap(t *testing.T) {
+	w, p := restoreRelaysAfterEmptyRun(t)
 	w.advanceTime(time.Minute)
-	var violation error
-	if count := p.countGapWarnings(); count > 1 {
-		violation = fmt.Errorf("one return on old disks started %d runs with a possible gap in a minute", count)
+	require.Equal(t, 1, p.countGapWarnings())
+	require.NoError(t, p.flushMessages())
+	for index := range 3 { // The publisher resends no confirmed batch, so relay 3 must fill its gap from a peer.
+		require.Equal(t, p.history.head, w.relays[index].log.GetHead())
+		require.Zero(t, w.relays[index].log.GetGapEnd())
 	}
-	expectedfailure.Require(t, "old-disks-repeat-possible-gap", violation)
+}
+
+func TestRunAfterAnEmptyRunConfirmsNoMessageThatATakeoverReplaced(t *testing.T) {
+	for _, omitsForkEnd := range []bool{false, true} {
+		w, p := restoreRelaysAfterEmptyRun(t)
+		w.advanceTime(time.Second)
+		for index := range 3 { // Without the proof, the standby's run does not follow "a", and opens no gap for it.
+			w.relays[index] = modelRelay{omitsForkEnd: omitsForkEnd}
+		}
+		w.startStandby().Stop(errClosed)
+		require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed, "omitsForkEnd is %t", omitsForkEnd)
+	}
 }

@@ -1,6 +1,6 @@
 # After many relays return on old disks, a publisher causes a possible gap every 10 s
 
-Status: open
+Status: fixed
 
 **Found by.** The history checker's `gaps`, on seed 4 with a changed `injectRelayFaults`: every second relay fault is a shared outage, always on old disks.
 
@@ -21,4 +21,12 @@ They discard the batch, and `maySendGeneration` holds back run 3 until they ackn
 
 **Failed attempts.** The publisher's model did not repeat a gap in 1,500 random schedules of old disks and copies between peers. Its relays answer at once, unlike real ones.
 
-**Test.** `TestReturnOnOldDisksCausesOnePossibleGap` in internal/publishercore is an expected failure: six possible gaps in a minute.
+**Fix.** A publisher holds back no run from a relay that follows a later run than the batches it was sent, and that states `fork_end`. The next frame opens a gap, which the publisher fills.
+If another publisher's run has taken those sequence numbers meanwhile, `fork_end` shows it, and the relay confirms none of them. The rules for a possible gap are unchanged.
+
+**Cost.** Such a relay receives those batches twice.
+
+**Limits.** The history checker's runs were not repeated with the fix, so only the matching cycle links them to this cause. A relay that answers `Attach` and takes no frame for 5 s for another reason is still suspended again.
+A relay of the second release states no `fork_end`, so the later run is still held back from it until a peer or subscriber shows it.
+
+**Test.** `TestReturnOnOldDisksCausesOnePossibleGap` in internal/publishercore had six possible gaps in a minute without the fix. `TestRunAfterAnEmptyRunConfirmsNoMessageThatATakeoverReplaced` covers the takeover.
