@@ -29,5 +29,8 @@ budget at a steady load. Billed liars were not tried again.
 **Also seen.** On real processes, at load averages of 250 to 500 on 32 cores, `honest-partitions` reached 2.6% before the second of those fixes, and 1.5% and 1.8%
 after it. Samples were most of it in the run that we inspected. That was not traced.
 
+**In partitions.** At f9f5bf43, `honest-partitions` alone on one machine reached 1.21% and broke no other promise. Beside two other runs it reached 1.13%, with 1,627 flags.
+The cause was not traced, and only that scenario shows it.
+
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.
