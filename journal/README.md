@@ -120,7 +120,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [A dead holder and an absent replacement keep later members out of the beacon](bugs/dead-holder-delays-key-generation.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -143,6 +142,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
+- [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
 
 ### Not reproduced
 
@@ -201,6 +201,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
 - [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
 - [An unvisited dashboard never learns a change of members](bugs/dashboard-misses-members.md)
+- [A dead holder and an absent replacement keep later members out of the beacon](bugs/dead-holder-delays-key-generation.md)
 - [While a stream's home issuer is down, the books count none of its subscribers or deliveries](bugs/dead-home-issuer-unconfirms-audience.md)
 - [A relay that died in maintenance could not leave, and maintenance held pay without limit](bugs/dead-relay-cannot-leave.md)
 - [A dead relay was paid in full while the ledger elected leaders](bugs/dead-relay-paid-during-elections.md)

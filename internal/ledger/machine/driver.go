@@ -68,6 +68,8 @@ type Driver struct {
 	reportedAt protocol.Timestamp
 	// hasStaleReports is true while no majority has reported recently.
 	hasStaleReports bool
+	// silentPeerIDs lists the members that have stopped reporting.
+	silentPeerIDs []protocol.ReplicaID
 
 	// firstLedRound is the first round that this member seals as the leader; 0 while it is not the leader.
 	firstLedRound protocol.Round
@@ -168,11 +170,14 @@ func (d *Driver) isNewHolderAbsent(state *apiv1.BeaconState) bool {
 	}) && d.countToleratedCrashes(state.Pending) <= d.countToleratedCrashes(state.Active)
 }
 
-// countToleratedCrashes returns the number of holders that have reported, less the threshold.
+// SetSilentPeers gives the next Step the members whose newest report is too old to show that they run.
+func (d *Driver) SetSilentPeers(ids []protocol.ReplicaID) { d.silentPeerIDs = ids }
+
+// countToleratedCrashes returns the number of running holders, less the threshold.
 func (d *Driver) countToleratedCrashes(sharing *apiv1.KeySharing) int {
 	count := -beacon.GetThreshold(len(sharing.Holders))
 	for _, holder := range sharing.Holders {
-		if d.reports[protocol.ReplicaID(holder.Id)] != nil {
+		if id := protocol.ReplicaID(holder.Id); d.reports[id] != nil && !slices.Contains(d.silentPeerIDs, id) {
 			count++
 		}
 	}

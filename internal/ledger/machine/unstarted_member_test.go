@@ -3,6 +3,7 @@ package machine_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/beacon/beacontest"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
@@ -45,6 +47,34 @@ func TestMemberThatNeverStartsKeepsNoLaterOneOutOfTheBeacon(t *testing.T) {
 	c.drivers[2], c.drivers[3] = nil, nil
 	c.advanceTime(2 * time.Second)
 	require.Positive(t, c.countRevealsDuring(testEpochLength))
+}
+
+// Five members that all run tolerate two crashes.
+func TestMemberThatNeverStartsCostsNoFaultToleranceAfterLaterAdditions(t *testing.T) {
+	for name, firstStartedID := range map[string]int{"one of six": 5, "two of seven": 6} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, beacontest.InsecureCurve{})
+			for id := 4; id <= firstStartedID+1; id++ {
+				c.advanceTime(2 * time.Second)
+				c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(id)}))
+				if id >= firstStartedID {
+					c.startDriver(id)
+				}
+			}
+			c.advanceTime(5 * time.Second)
+			c.drivers[3] = nil
+			c.advanceTime(2 * time.Second)
+			require.Positive(t, c.countRevealsDuring(5*time.Second), "a majority of all members runs")
+
+			c.drivers[2] = nil
+			c.advanceTime(2 * time.Second)
+			var violation error
+			if c.countRevealsDuring(testEpochLength) == 0 {
+				violation = errors.New("three of the five started members run, and reveal no round")
+			}
+			expectedfailure.Require(t, "unstarted-member-limits-later-growth", violation)
+		})
+	}
 }
 
 func TestLostMemberKeepsNoReplacementOutOfTheBeaconAfterARestore(t *testing.T) {

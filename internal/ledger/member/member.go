@@ -156,6 +156,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	c.driver.SetMinSealTime(bounds.extrapolated)
 	c.driver.SetMajorityClock(bounds.earliest)
 	c.driver.SetStaleReports(!hasMajority)
+	c.driver.SetSilentPeers(c.listSilentPeers(running))
 	if err != nil {
 		return actions, err
 	}
@@ -190,6 +191,11 @@ func (c *Core) listRunningPeers(uptime time.Duration) []protocol.ReplicaID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.peers)), func(id protocol.ReplicaID) bool {
 		return uptime-c.peers[id].receivedAt > c.driver.GetMaxClockLead()
 	})
+}
+
+// listSilentPeers returns the peers that have reported, but are not in running.
+func (c *Core) listSilentPeers(running []protocol.ReplicaID) []protocol.ReplicaID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.peers)), func(id protocol.ReplicaID) bool { return slices.Contains(running, id) })
 }
 
 func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol.ReplicaID, isConfirmed bool) Status {

@@ -1,0 +1,19 @@
+# An unstarted member takes the fault tolerance that later members would add
+
+Status: open
+
+**Found by** a check of the guide's claim, during the fix of [dead-holder-delays-key-generation](dead-holder-delays-key-generation.md). Shown with the beacon's drivers in virtual time, not on real processes.
+
+**Promise.** An added member that never starts costs no fault tolerance (docs/ledger-administrator.md).
+
+**Symptom.** A ledger of three adds one member that never starts, or two, and then two that run. Five members alone would tolerate two crashes. These six or seven reveal no round after the second crash of a founder.
+They tolerate one crash, as before the additions, and work while a majority of all listed members runs.
+
+**Cause.** The threshold of a key is a majority of all its holders, and the holders are all the members. The old key needs 2 of 3, and the new one 4 of the 5 that run.
+
+**Workaround.** Start or remove an added member before adding the next.
+
+**Rejected options.** Refusing an addition while an earlier one is absent makes no state more tolerant, and refuses members that only start in another order.
+Leaving the absent member out of the key needs a new kind of entry for the agreement on who is absent, which every verifier must trace. Neither was built.
+
+**Test.** `TestMemberThatNeverStartsCostsNoFaultToleranceAfterLaterAdditions` in internal/ledger/machine is an expected failure.
