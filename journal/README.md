@@ -128,6 +128,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
+- [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
 - [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
