@@ -130,6 +130,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
+- [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
 - [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
@@ -141,7 +142,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
-- [A subscription that begins just after a takeover gets a possible gap](bugs/subscription-after-takeover-gets-late-gap.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
@@ -530,6 +530,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A finished publisher's last rate shields every dropper on its relays](bugs/stopped-publisher-shields-dropper.md)
 - [A second run stays hidden after the partition if the one substituted relay has stopped](bugs/stopped-relay-hides-second-run.md)
 - [Every URL from `stream url` stops working when the service key is replaced](bugs/stream-url-after-key-change.md)
+- [A subscription that begins just after a takeover gets a possible gap](bugs/subscription-after-takeover-gets-late-gap.md)
 - [A subtotal above its section becomes a funded stream](bugs/subtotal-above-its-section.md)
 - [A row of column sums becomes a funded stream](bugs/subtotal-row-becomes-stream.md)
 - [After a tie or a move, a message that only a minority holds can be confirmed](bugs/takeover-confirms-message-on-minority.md)

@@ -999,10 +999,13 @@ func (x *Close) GetBranchProofs() [][]byte {
 // On each connection the publisher sends its retained batches above the relay's head, a Heartbeat, and then live
 // frames. A frame that does not follow the head leaves a gap, which any later copy of the missing batches fills.
 type Attach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StreamIds []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	// The streams whose claim the relay acknowledged on this connection before the publisher started the run. Whatever the relay
+	// has of the previous run therefore precedes this one, whatever its date. It follows the run's first batch, and has no answer.
+	AcknowledgedClaimStreamIds []uint32 `protobuf:"varint,2,rep,packed,name=acknowledged_claim_stream_ids,json=acknowledgedClaimStreamIds,proto3" json:"acknowledged_claim_stream_ids,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Attach) Reset() {
@@ -1038,6 +1041,13 @@ func (*Attach) Descriptor() ([]byte, []int) {
 func (x *Attach) GetStreamIds() []uint32 {
 	if x != nil {
 		return x.StreamIds
+	}
+	return nil
+}
+
+func (x *Attach) GetAcknowledgedClaimStreamIds() []uint32 {
+	if x != nil {
+		return x.AcknowledgedClaimStreamIds
 	}
 	return nil
 }
@@ -1510,10 +1520,11 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
 	"\x0ehead_uncertain\x18\x04 \x01(\bR\rheadUncertain\x12#\n" +
-	"\rbranch_proofs\x18\x05 \x03(\fR\fbranchProofs\"'\n" +
+	"\rbranch_proofs\x18\x05 \x03(\fR\fbranchProofs\"j\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
-	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +
+	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12A\n" +
+	"\x1dacknowledged_claim_stream_ids\x18\x02 \x03(\rR\x1aacknowledgedClaimStreamIds\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x9d\x03\n" +

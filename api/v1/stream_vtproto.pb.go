@@ -332,6 +332,11 @@ func (m *Attach) CloneVT() *Attach {
 		copy(tmpContainer, rhs)
 		r.StreamIds = tmpContainer
 	}
+	if rhs := m.AcknowledgedClaimStreamIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AcknowledgedClaimStreamIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -823,6 +828,15 @@ func (this *Attach) EqualVT(that *Attach) bool {
 	}
 	for i, vx := range this.StreamIds {
 		vy := that.StreamIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.AcknowledgedClaimStreamIds) != len(that.AcknowledgedClaimStreamIds) {
+		return false
+	}
+	for i, vx := range this.AcknowledgedClaimStreamIds {
+		vy := that.AcknowledgedClaimStreamIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1744,14 +1758,14 @@ func (m *Attach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.StreamIds) > 0 {
+	if len(m.AcknowledgedClaimStreamIds) > 0 {
 		var pksize2 int
-		for _, num := range m.StreamIds {
+		for _, num := range m.AcknowledgedClaimStreamIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.StreamIds {
+		for _, num := range m.AcknowledgedClaimStreamIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1761,6 +1775,26 @@ func (m *Attach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.StreamIds) > 0 {
+		var pksize4 int
+		for _, num := range m.StreamIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.StreamIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2378,6 +2412,13 @@ func (m *Attach) SizeVT() (n int) {
 	if len(m.StreamIds) > 0 {
 		l = 0
 		for _, e := range m.StreamIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.AcknowledgedClaimStreamIds) > 0 {
+		l = 0
+		for _, e := range m.AcknowledgedClaimStreamIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -4258,6 +4299,82 @@ func (m *Attach) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamIds", wireType)
+			}
+		case 2:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AcknowledgedClaimStreamIds = append(m.AcknowledgedClaimStreamIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AcknowledgedClaimStreamIds) == 0 {
+					m.AcknowledgedClaimStreamIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AcknowledgedClaimStreamIds = append(m.AcknowledgedClaimStreamIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedClaimStreamIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

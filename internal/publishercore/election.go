@@ -232,6 +232,9 @@ func (s *Stream) advanceElection(now time.Time) {
 
 func (s *Stream) startPublishing(now time.Time) {
 	s.phase, s.actions.HasProgress = phaseRunning, true
+	for _, feed := range s.feeds {
+		feed.hasAcknowledgedClaim = feed.isAttached() && feed.followsRun
+	}
 	if !s.election.isCertain {
 		s.broadcastStatement(now, nil) // A subscriber that starts at the claim reports a possible gap.
 	}

@@ -463,3 +463,23 @@ func TestNoRunStartsUntilTheTimeIsCorroborated(t *testing.T) {
 	isCorroborated = true
 	p.publishAll("a")
 }
+
+func TestOnlyRelaysThatPrecededTheStartAreToldOfTheirAcknowledgedClaim(t *testing.T) {
+	w := newWorld(t)
+	w.startPublisher().publishConfirmed("a")
+	standby := w.addPublisher(nil, 0, 1, 2, 3)
+	w.waitUntil(func() bool { return standby.phase == phaseRunning })
+	standby.disconnectRelays(3)
+	standby.connectRelays(3, 4)
+	listCounts := func() (counts []int) {
+		w.advanceTime(time.Second)
+		for _, link := range standby.links[:relayCount] {
+			counts = append(counts, link.acknowledgedClaimCount)
+		}
+		return counts
+	}
+	require.Equal(t, []int{0, 0, 0, 0, 0}, listCounts())
+	standby.publishConfirmed("b")
+	standby.publishConfirmed("c")
+	require.Equal(t, []int{1, 1, 1, 0, 0}, listCounts())
+}

@@ -72,6 +72,8 @@ type feed struct {
 	hasFailedAttach bool
 	// hasForkEnd means that the relay's last accepted Ack set fork_end, which a relay of the second release omits.
 	hasForkEnd bool
+	// hasAcknowledgedClaim means that the relay followed the run before its start, on this connection, and has not been told so.
+	hasAcknowledgedClaim bool
 
 	followsRun, hasRunEnd, hasBackpressure   bool
 	needsAttach, needsStatement, isScheduled bool
@@ -99,7 +101,11 @@ func (f *feed) isAwaitingAck() bool { return f.isAttached() && f.sent > f.acknow
 
 // Requests are the control frames that the driver must write after the frames of AppendFrames. It may combine
 // those of several streams.
-type Requests struct{ Attach, Ping bool }
+type Requests struct {
+	Attach, Ping bool
+	// AcknowledgedClaim lists the stream in Attach.acknowledged_claim_stream_ids.
+	AcknowledgedClaim bool
+}
 
 func (s *Stream) findFeed(relay protocol.RelayID) *feed {
 	for _, feed := range s.allFeeds {
@@ -122,7 +128,7 @@ func (s *Stream) countFeeds(isCounted func(*feed) bool) (count int) {
 // HandleConnect reports a new connection to relay. It cancels earlier entries of Actions.Writable.
 func (s *Stream) HandleConnect(now time.Time, relay protocol.RelayID) {
 	if feed := s.findFeed(relay); feed != nil {
-		feed.attachCount, feed.isScheduled, feed.isWitness = 0, false, false
+		feed.attachCount, feed.isScheduled, feed.isWitness, feed.hasAcknowledgedClaim = 0, false, false, false
 		s.attachFeed(now, feed)
 	}
 }
@@ -322,9 +328,10 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	if feed.sent == s.history.head && feed.needsStatement && s.maySendGeneration(feed, s.getGeneration()) {
 		buffer, feed.needsStatement = append(buffer, s.ensureStatement()...), false
 	}
-	if !s.needsPing(feed) {
-		return buffer, Requests{}
+	requests := Requests{Ping: s.needsPing(feed), AcknowledgedClaim: feed.hasAcknowledgedClaim && feed.sent > 0}
+	if requests.Ping {
+		feed.pinged = feed.sent
 	}
-	feed.pinged = feed.sent
-	return buffer, Requests{Ping: true}
+	feed.hasAcknowledgedClaim = feed.hasAcknowledgedClaim && !requests.AcknowledgedClaim
+	return buffer, requests
 }

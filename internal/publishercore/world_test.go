@@ -98,6 +98,8 @@ type modelLink struct {
 	// turnInterval, when not 0, is the time between two calls of AppendFrames.
 	turnInterval time.Duration
 	nextTurnAt   time.Time
+	// acknowledgedClaimCount counts Requests.AcknowledgedClaim.
+	acknowledgedClaimCount int
 }
 
 // world runs publishers of one stream and its relays in virtual time.
@@ -257,6 +259,9 @@ func (p *testPublisher) runTurn(index int) {
 	}
 	link.isWritable, link.nextTurnAt = false, w.now.Add(link.turnInterval)
 	buffer, requests := p.AppendFrames(w.now, getRelayID(index), nil)
+	if requests.AcknowledgedClaim {
+		link.acknowledgedClaimCount++
+	}
 	if link.isSilent {
 		return
 	}

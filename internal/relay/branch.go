@@ -44,7 +44,10 @@ type branchSet struct {
 	entries []branch
 	// ancestors has the runs from which the log's latest frame descends, oldest first. A replay of their frames displaces no branch.
 	ancestors []runEnd
-	// version counts the additions, and announcedVersion the announcements to subscribers.
+	// superseded is zero, or the last frame of a run that the log has left for successor, which continues from an earlier one of them.
+	superseded wire.Header
+	successor  wire.Run
+	// version counts the changes of entries, and announcedVersion the announcements to subscribers.
 	version, announcedVersion uint64
 }
 
@@ -73,19 +76,54 @@ func (b *branchSet) recordKeyReplacement() {
 
 // recordRunChange takes the last frame of a run, and the log's next frame.
 func (b *branchSet) recordRunChange(last, next wire.Header) {
-	if !isDescendant(next, last) {
-		b.ancestors = nil
+	b.superseded, b.successor = wire.Header{}, next.GetRun()
+	if isDescendant(next, last) {
+		b.addAncestor(last)
 		return
 	}
+	if b.ancestors = nil; isSameRun(next.Previous, last.GetHead()) {
+		b.superseded = last
+	}
+}
+
+func (b *branchSet) addAncestor(last wire.Header) {
 	if len(b.ancestors) == maxAncestorCount {
 		b.ancestors = slices.Delete(b.ancestors, 0, 1)
 	}
 	b.ancestors = append(b.ancestors, runEnd{run: last.GetRun(), nextSequence: last.GetNextSequence()})
 }
 
+// removeAncestorsOf changes version, so that a restart does not announce the removed entries.
+func (b *branchSet) removeAncestorsOf(header wire.Header) {
+	count := len(b.entries)
+	if b.entries = slices.DeleteFunc(b.entries, func(entry branch) bool { return isDescendant(header, entry.header) }); len(b.entries) < count {
+		b.version++
+	}
+}
+
+func isSameRun(first, second wire.Position) bool {
+	return first.RunID == second.RunID && wire.GetGeneration(first.Sequence) == wire.GetGeneration(second.Sequence)
+}
+
 // isDescendant reports whether header shows that every message through the head of ancestor precedes it.
 func isDescendant(header, ancestor wire.Header) bool {
-	return header.Previous == ancestor.GetHead() || header.GetRun() == ancestor.GetRun() && header.GetNextSequence() >= ancestor.GetNextSequence()
+	head := ancestor.GetHead()
+	return isSameRun(header.Previous, head) && header.Previous.Sequence >= head.Sequence ||
+		header.GetRun() == ancestor.GetRun() && header.GetNextSequence() >= ancestor.GetNextSequence()
+}
+
+// adoptSupersededRun takes source's statement that the relay had left the previous run before source started its own. No
+// subscription that starts in the new run is owed those messages. For one on another route the new run's messages are a branch,
+// whose gap includes them.
+func (st *stream) adoptSupersededRun(source *publisherLink) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	set, run := &st.branches, st.log.GetRun()
+	if st.publisher == source && set.superseded.RunID != 0 && set.successor == run && wire.GetGeneration(st.log.GetHead()) == run.Generation {
+		set.addAncestor(set.superseded)
+		set.removeAncestorsOf(set.superseded)
+		set.superseded = wire.Header{}
+	}
 }
 
 // isAncestorLocked reports whether the log's highest run is known to descend from header.
@@ -131,8 +169,8 @@ func (st *stream) updateBranchesLocked(previousProof wire.HeadProof, header wire
 		st.branches.recordRunChange(previous, header)
 		st.addBranchLocked(previousProof)
 	}
-	if set := &st.branches; len(set.entries) > 0 && header.GetRun() == st.log.GetRun() {
-		set.entries = slices.DeleteFunc(set.entries, func(entry branch) bool { return isDescendant(header, entry.header) })
+	if len(st.branches.entries) > 0 && header.GetRun() == st.log.GetRun() {
+		st.branches.removeAncestorsOf(header)
 	}
 }
 

@@ -143,7 +143,7 @@ func (l *publisherLink) answerPing(ping *apiv1.Ping) error {
 }
 
 func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
-	if count := len(attach.GetStreamIds()); count > wire.MaxStreamsPerAttach {
+	if count := len(attach.GetStreamIds()) + len(attach.GetAcknowledgedClaimStreamIds()); count > wire.MaxStreamsPerAttach {
 		return fmt.Errorf("%w: Attach has %d streams, limit is %d", wire.ErrMalformedFrame, count, wire.MaxStreamsPerAttach)
 	}
 	for _, id := range attach.GetStreamIds() {
@@ -151,6 +151,11 @@ func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
 		if st := l.authorizeStream(protocol.StreamID(id)); st != nil && l.admitter == nil {
 			l.admitter = st
 			st.admitLink(l)
+		}
+	}
+	for _, id := range attach.GetAcknowledgedClaimStreamIds() {
+		if st := l.authorizeStream(protocol.StreamID(id)); st != nil {
+			st.adoptSupersededRun(l)
 		}
 	}
 	l.sendAck()
