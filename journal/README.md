@@ -112,6 +112,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
+- [A ballot on a sentinel's record omits the samples that justify its slash](bugs/ballot-omits-failed-samples.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
@@ -120,8 +121,10 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
+- [`ledger repair` cannot read past a damaged block of a backup](bugs/damaged-backup-stops-repair.md)
 - [A publisher with over 1 MiB of an earlier run confirms nothing after its relays restart](bugs/earlier-run-fills-send-window.md)
 - [Accounts with a higher limit that subscribe early in an epoch lower its claims, so a dropper keeps most of that epoch's pay](bugs/early-lowered-weight-pays-dropper.md)
+- [`relay earnings` omits the seat fees that a withdrawn relay receives](bugs/earnings-omit-fees-after-withdrawal.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)

@@ -1,0 +1,15 @@
+# `ledger repair` cannot read past a damaged block of a backup
+
+Status: open
+
+**Found by** an independent test of the fix of [unreadable-source-stops-repair](unreadable-source-stops-repair.md), on real processes.
+
+**Symptom.** One block of a backup reads as `EIO`, 1 MB before the record that the node lacks. The repair exits with 1 and reports "no intact copy" of that record, which is intact.
+An export fails alike if the block is its first. Any other block of an export, and any block of `history/records`, is skipped. The repair changes nothing when it fails.
+
+**Cause** (read). The reader returns zeros for the block. A backup's chunks have chained checksums, and `SnapshotReader` (internal/ledger/replica/storage) stops for good at the first wrong one.
+Without its header, `openFrames` (internal/ledger/node/offline.go) takes an export or a backup for a `history/records` file, and so reads at the wrong offset.
+
+**Workaround.** Repair from another file.
+
+**Test.** test/reproductions/tools/damaged-backup-stops-repair.sh.
