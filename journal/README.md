@@ -135,7 +135,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
-- [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -370,6 +369,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a move, a relay's outdated proof confirms a message that only one relay has](bugs/outdated-proof-confirms-message-on-minority.md)
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
+- [Two audiences that overlap between an issuer's ticks can each claim a relay's outage](bugs/overlapping-audiences-double-outage.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
 - [A page with many streams can stall when a second relay behind its proxy fails](bugs/page-starves-after-second-relay-fails.md)
 - [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)

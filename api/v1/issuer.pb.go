@@ -1370,7 +1370,7 @@ type AccountClaim struct {
 	IsLate        bool   `protobuf:"varint,20,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	// Equal for the copies of one receipt that a subscriber has sent, to one issuer or several. 0 if it is unknown.
 	ReceiptHash uint64 `protobuf:"fixed64,21,opt,name=receipt_hash,json=receiptHash,proto3" json:"receipt_hash,omitempty"`
-	// The relay's outage if all of its subscriptions had this receipt's. outage_ms raises no sum above it. 0 is no limit.
+	// The most that this receipt and its issuer's others show of the relay's outage. outage_ms raises no sum above it. 0 is no limit.
 	MaxRelayOutageMs float64 `protobuf:"fixed64,10,opt,name=max_relay_outage_ms,json=maxRelayOutageMs,proto3" json:"max_relay_outage_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -57,6 +57,8 @@ type lease struct {
 	minReceiptProbability float64
 	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
 	claims [2]claimedTime
+	// successor is the lease that has renewed this one, or nil.
+	successor *lease
 }
 
 // maxEarlierPrimaries covers the two epochs whose receipts an issuer accepts at once.
@@ -178,10 +180,12 @@ type audience struct {
 	remoteReleases []remoteRelease
 	// The times of the last two calls of removeExpired.
 	previousTickAt, lastTickAt protocol.Timestamp
+	// changeLog is shared by all audiences of the table.
+	changeLog *leaseChangeLog
 }
 
-func newAudience() *audience {
-	return &audience{leases: map[identity.PublicKey]*lease{}, accounts: map[accountID]*account{}}
+func newAudience(changeLog *leaseChangeLog) *audience {
+	return &audience{leases: map[identity.PublicKey]*lease{}, accounts: map[accountID]*account{}, changeLog: changeLog}
 }
 
 func (a *audience) getPosition(slot protocol.Slot) *weighting.Position {
@@ -249,6 +253,7 @@ func (a *audience) releaseLease(released *lease) {
 	a.countLease(released, -1)
 	released.isReleased = true
 	a.countLease(released, 1)
+	a.changeLog.recordEnd(a, released)
 }
 
 func (a *audience) removeLease(subscriber identity.PublicKey) {

@@ -55,6 +55,7 @@ type audienceTable struct {
 	reported map[protocol.StreamID]reportedTraffic
 	// previousMixes describes the inherited subscribers, as far as the receipt log does.
 	previousMixes map[streamRelay]accountMix
+	leaseChanges  leaseChangeLog
 }
 
 // leaseRequest asks for a new lease, or renews one.
@@ -93,7 +94,7 @@ func drawSlot(position, positionCount int) protocol.Slot {
 func (t *audienceTable) openAudienceLocked(route *apiv1.StreamRoute) *audience {
 	stream := protocol.StreamID(route.GetStreamId())
 	if t.audiences[stream] == nil {
-		t.audiences[stream] = newAudience()
+		t.audiences[stream] = newAudience(&t.leaseChanges)
 	}
 	t.audiences[stream].setPositionCount(len(route.GetRelays()))
 	return t.audiences[stream]
@@ -156,8 +157,10 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	if held != nil {
 		renewed.claims, renewed.billedWeight, renewed.receiptRightProbability = held.claims, held.billedWeight, held.receiptRightProbability
+		held.successor = renewed
 	}
 	a.addLease(request.subscriber, renewed, t.maxAccountLeases)
+	t.leaseChanges.recordStart(a, renewed, request.now)
 	return t.drawTermsLocked(a, request, renewed), nil
 }
 

@@ -12,13 +12,13 @@ import (
 // weighBilledLeases lets a billed subscription count less when its account's limit for each subscription is under half
 // of the median account's. A relay with one billed account could otherwise dilute its loss with idle subscriptions.
 // Claims are shares of a relay's peak load, so a released lease uses up the limit too, and a brief one as many as would
-// fill an epoch.
+// fill an epoch. One that an earlier tick counted does so once more after its expiry, because it can be part of a peak since.
 func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 	type accountLimit struct{ limit, leaseCount float64 }
 	accounts := map[accountID]accountLimit{}
 	t.visitAudiences(func(a *audience) {
 		for _, held := range a.leases {
-			if held.usesLimit = held.isBilled() && held.expiresAt > now; held.usesLimit {
+			if held.usesLimit = held.isBilled() && (held.expiresAt > now || held.billedWeight > 0); held.usesLimit {
 				known, count := accounts[held.account], t.leaseDuration/rules.WindowEpochs/max(held.accessDuration, minTicketLifetime)
 				accounts[held.account] = accountLimit{max(known.limit, held.withholdingLimit), known.leaseCount + float64(max(1, count))}
 			}

@@ -305,7 +305,7 @@ func TestOutageDuringMaintenanceClaimsNothingWithoutANewGrant(t *testing.T) {
 		}
 		f.runTicks(1)
 		if test.isIssuerDown || test.startsAfterMaintenance {
-			f.audiences.audiences[1] = newAudience()
+			f.audiences.audiences[1] = newAudience(&f.audiences.leaseChanges)
 		}
 		f.renewLease()
 		f.runTicks(traffic.TicksPerEpoch / 2)

@@ -51,11 +51,12 @@ type loggedSender struct {
 }
 
 type loggedTick struct {
-	TimeMs       protocol.Timestamp `json:"time_ms"`
-	LedgerTimeMs int64              `json:"ledger_time_ms"`
-	LaunchTimeMs int64              `json:"launch_time_ms"`
-	SealedRound  uint64             `json:"sealed_round"`
-	Loads        []loggedLoad       `json:"loads"`
+	TimeMs       protocol.Timestamp       `json:"time_ms"`
+	LedgerTimeMs int64                    `json:"ledger_time_ms"`
+	LaunchTimeMs int64                    `json:"launch_time_ms"`
+	SealedRound  uint64                   `json:"sealed_round"`
+	Loads        []loggedLoad             `json:"loads"`
+	Changes      []withholding.LoadChange `json:"changes,omitempty"`
 }
 
 type loggedLoad struct {
@@ -71,7 +72,7 @@ type loggedLoad struct {
 }
 
 func newLoggedTick(tick withholding.Tick, loads []withholding.StreamLoad) *loggedTick {
-	logged := &loggedTick{tick.Now, tick.Status.GetTimeMs(), tick.Status.GetLaunchTimeMs(), tick.Status.GetSealedRound(), make([]loggedLoad, len(loads))}
+	logged := &loggedTick{tick.Now, tick.Status.GetTimeMs(), tick.Status.GetLaunchTimeMs(), tick.Status.GetSealedRound(), make([]loggedLoad, len(loads)), tick.Changes}
 	for index, load := range loads {
 		positions := make([][4]float64, len(load.Positions))
 		for index, position := range load.Positions {
@@ -94,7 +95,8 @@ func (t *loggedTick) decode() (withholding.Tick, []withholding.StreamLoad) {
 			RouteVersion: load.RouteVersion, IsPublisherStopped: load.IsPublisherStopped, Positions: positions,
 		}
 	}
-	return withholding.Tick{Now: t.TimeMs, Status: &apiv1.NetworkStatus{TimeMs: t.LedgerTimeMs, LaunchTimeMs: t.LaunchTimeMs, SealedRound: t.SealedRound}}, loads
+	status := &apiv1.NetworkStatus{TimeMs: t.LedgerTimeMs, LaunchTimeMs: t.LaunchTimeMs, SealedRound: t.SealedRound}
+	return withholding.Tick{Now: t.TimeMs, Status: status, Changes: t.Changes}, loads
 }
 
 // claimFiles names the claim file, and holds one log for each epoch beside it. A failed write is only logged, because

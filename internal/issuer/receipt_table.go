@@ -113,7 +113,7 @@ func (t *receiptTable) recordTick(epoch protocol.Epoch, tick withholding.Tick, r
 		}
 	}
 	t.mutex.Unlock()
-	if epoch > 0 && slices.ContainsFunc(loads, hasBilledSubscriber) {
+	if epoch > 0 && (len(tick.Changes) > 0 || slices.ContainsFunc(loads, hasBilledSubscriber)) {
 		t.files.appendEntry(epoch, logEntry{Tick: newLoggedTick(tick, loads)})
 	}
 }

@@ -1,14 +1,14 @@
 package issuer
 
 import (
-	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
@@ -56,22 +56,73 @@ func TestReceiptHasTheWeightThatItsEpochCounted(t *testing.T) {
 
 func TestAudiencesThatOverlapBetweenTwoTicksClaimAnOutageOnce(t *testing.T) {
 	const outageLength = 4 * time.Second
-	f := newClaimFixture(t)
-	f.runTicks(traffic.TicksPerEpoch * 3 / 2)
-	first := *f
-	f.request = f.audiences.newRequest(1, 1e9)
-	f.request.keyedSlot, f.request.expiresAt = 0, 1<<50
-	f.renewLease()
-	first.now = first.now.Add(outageLength)
-	require.NoError(t, first.submitOutage(testEpochLength/2+outageLength, outageLength))
-	f.audiences.releaseLease(f.audiences.routes[1], first.request.subscriber, new(apiv1.Ticket))
-	f.audiences.measureLoad()
-	f.runTicks(traffic.TicksPerEpoch / 2)
-	require.NoError(t, f.submitOutage(testEpochLength/2, outageLength))
-	f.runTicks(traffic.TicksPerEpoch)
-	var violation error
-	if claimedMs := f.sumOutageMs(); claimedMs > uint64(outageLength.Milliseconds()) {
-		violation = fmt.Errorf("the receipts claim %d ms for an outage of %s", claimedMs, outageLength)
+	// The first subscription ends 5 s after a tick. The second has the same outage if it starts before that, and otherwise its own.
+	for startOffset, expectedMs := range map[time.Duration]uint64{time.Second: 4000, 6 * time.Second: 8000} {
+		for _, variant := range []string{"release", "expiry", "renewal", "crash"} {
+			f := newClaimFixture(t)
+			f.runTicks(traffic.TicksPerEpoch * 3 / 2)
+			first, second := *f, *f
+			first.now, second.now = f.now.Add(5*time.Second), f.now.Add(startOffset)
+			second.request = f.audiences.newRequest(1, 1e9)
+			second.request.keyedSlot, second.request.expiresAt = 0, 1<<50
+			if second.now < first.now {
+				second.renewLease()
+			}
+			require.NoError(t, first.submitOutage(testEpochLength/2+5*time.Second, outageLength))
+			if variant == "expiry" {
+				f.audiences.audiences[1].leases[first.request.subscriber].expiresAt = first.now
+			} else {
+				f.audiences.releaseLease(f.audiences.routes[1], first.request.subscriber, new(apiv1.Ticket))
+			}
+			if second.now > first.now || variant == "renewal" {
+				second.now = max(second.now, first.now)
+				second.renewLease()
+			}
+			f.request = second.request
+			f.audiences.countSubscribers(1, f.now.Add(traffic.GetTickInterval(testEpochLength)))
+			f.runTicks(traffic.TicksPerEpoch / 2)
+			if variant == "crash" {
+				f.crashIssuer()
+			}
+			require.NoError(t, f.submitOutage(testEpochLength/2-startOffset, outageLength))
+			f.runTicks(traffic.TicksPerEpoch)
+			require.InDelta(t, expectedMs, f.sumOutageMs(), 1, "%s, start offset %s", variant, startOffset)
+		}
 	}
-	expectedfailure.Require(t, "overlapping-audiences-double-outage", violation)
+}
+
+func TestSubscriptionsBetweenTwoTicksDoNotRaiseThePeakLoad(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	counted := table.newRequest(1, 1000)
+	table.requireLease(counted)
+	table.measureLoad()
+	require.Len(t, table.takeLoadChanges(), 1)
+
+	brief := table.newRequest(1, 1000)
+	for _, request := range []leaseRequest{brief, brief, counted, table.newRequest(1, 0)} {
+		table.requireLease(request)
+	}
+	table.releaseLease(brief.route, brief.subscriber, nil)
+	table.measureLoad()
+	require.Empty(t, table.takeLoadChanges())
+}
+
+func TestReplacedLeasesOfOneAccountShareItsWeight(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	table.leaseDuration = minTicketLifetime
+	table.addSubscribers(3, 1, 1000)
+	for _, expiresAt := range []protocol.Timestamp{100, 1000} {
+		table.takeLoadChanges()
+		for range 4 {
+			request := table.newRequest(1, 1000)
+			request.account, request.expiresAt = 0, expiresAt
+			table.requireLease(request)
+		}
+		table.countSubscribers(1, expiresAt/2)
+	}
+	var overlapWeight float64
+	for _, change := range table.takeLoadChanges() {
+		overlapWeight += math.Abs(change.BilledCount)
+	}
+	require.InDelta(t, 2, overlapWeight, 1e-9, "twice the median account's")
 }

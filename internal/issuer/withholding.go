@@ -189,7 +189,7 @@ func (r *routeTable) allowsWithholding() bool {
 
 // advanceWithholding runs at each tick. It records the loads, and weighs the epochs that are complete.
 func (i *Issuer) advanceWithholding(routes *routeTable, now protocol.Timestamp) {
-	schedule := i.getSchedule(routes)
+	schedule, changes := i.getSchedule(routes), i.audiences.takeLoadChanges()
 	if !routes.allowsWithholding() {
 		return
 	}
@@ -202,7 +202,7 @@ func (i *Issuer) advanceWithholding(routes *routeTable, now protocol.Timestamp) 
 		loads = append(loads, load)
 	}
 	i.audiences.recordBilledWeights(schedule.GetEpoch(now))
-	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status}, routes.Routes, loads)
+	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status, Changes: changes}, routes.Routes, loads)
 	if routes.Status.GetRulesVersion() >= 3 {
 		i.receipts.enableFailover(len(routes.getIssuerAddresses()))
 	}

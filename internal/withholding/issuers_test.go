@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
@@ -68,4 +69,35 @@ func TestCountedAndUncountedSubscriptionsClaimTheirDeliveriesOnce(t *testing.T) 
 			require.InEpsilon(t, getNormalBound(epochMs/100, 1.0/6, 100), issuer.closeEpoch().DeliveryLossMs, 0.02, "expiry %s, return %s", expiryTime, returnTime)
 		}
 	}
+}
+
+func TestAudiencesThatOtherIssuersHaveNotCountedClaimAnOutageOnce(t *testing.T) {
+	const outageLength = 3 * time.Second
+	// Each issuer's stream has 50 subscriptions for its duration. The other issuer never reads that count.
+	for _, durations := range [][2]time.Duration{{4 * time.Second, 4 * time.Second}, {4 * time.Second, epochLength / 2}, {epochLength / 5, epochLength / 5}} {
+		var parts []*apiv1.OutagePart
+		for _, duration := range durations {
+			issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+				if start := epochStart + time.Minute + time.Second; start <= elapsed && elapsed < start+duration {
+					return newSharedLoad(50, 0)
+				}
+				return newSharedLoad(0, 0)
+			})
+			issuer.addReceipts(50, 1, duration, newOutage(3, uint64(duration/time.Second), outageLength))
+			parts = append(parts, issuer.closeEpoch().OutageParts...)
+		}
+		_, totalMs := rules.MergeOutageParts(parts)
+		require.InDelta(t, outageLength.Milliseconds(), totalMs, 1, "durations %s", durations)
+	}
+}
+
+func TestIssuersThatCountEachOtherClaimAllOutagesOfShortSubscriptions(t *testing.T) {
+	var parts []*apiv1.OutagePart
+	for _, ownCount := range []int{10, 30} {
+		issuer := newTestIssuer().runSteadyTicks(newSharedLoad(float64(ownCount), float64(40-ownCount))...)
+		issuer.addReceipts(4*ownCount, 1, epochLength/4, newOutage(150, 150, epochLength/4))
+		parts = append(parts, issuer.closeEpoch().OutageParts...)
+	}
+	_, totalMs := rules.MergeOutageParts(parts)
+	require.InDelta(t, epochMs, totalMs, 2)
 }

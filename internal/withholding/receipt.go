@@ -3,6 +3,7 @@ package withholding
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -73,6 +74,7 @@ func (t *Table) SealEpochs(last protocol.Epoch) {
 		}
 		record.peaks = record.measurePeaks(float64(t.epochLength.Milliseconds()))
 		record.streams = streams
+		clear(record.changes[:])
 	}
 }
 
@@ -104,12 +106,12 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			count := receipt.BilledCount / receipt.probability
 			// The reported rate can be too high or too low, and must not enlarge the loss in either case.
 			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/max(minMessages, float64(stream.messagesPerEpoch)))
-			load := &peaks[relay].Load
+			load, billedLoad := &peaks[relay].Load, peaks[relay].billed
 			if receipt.MovedAt > t.getSchedule().GetEnd(epoch-1) {
 				load = &peaks[relay].total // It is not in this issuer's sample of billed subscriptions, and stands only for itself.
 			}
 			if receipt.isBrief(epochMs) {
-				load = new(getMaxLoad(*load, briefPeaks[relay]))
+				load, billedLoad = new(getMaxLoad(*load, briefPeaks[relay])), getMaxLoad(billedLoad, briefPeaks[relay])
 			}
 			sampleShare, deliveryShare := load.getShares(stream.messagesPerEpoch)
 			// With both shares, loss that is confined to some subscriptions weighs at least its deliveries.
@@ -128,8 +130,13 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				RelativeVariance: min(1, 1-receipt.probability+1/max(1, loss.messageCount)),
 			}
 			claims[epoch] = append(claims[epoch], claim)
-			outages = append(outages, claimedOutage{claim, weight * loss.outageMs, peaks[relay].homeShare * loss.outageMs, receipt.isBrief(epochMs)})
+			billedShare, _ := billedLoad.getShares(stream.messagesPerEpoch)
+			outages = append(outages, claimedOutage{
+				claim: claim, maxMs: weight * loss.outageMs, maxRelayMs: peaks[relay].homeShare * loss.outageMs, isBrief: receipt.isBrief(epochMs),
+				statedMs: loss.outageMs, billedShare: count * billedShare,
+			})
 		}
+		limitRelayOutages(outages)
 		removeCommonOutages(outages)
 		raiseOutages(outages)
 		delete(t.epochs, epoch)
@@ -142,6 +149,26 @@ type claimedOutage struct {
 	claim             *apiv1.AccountClaim
 	maxMs, maxRelayMs float64
 	isBrief           bool
+	// statedMs is the receipt's outage, and billedShare its weight among this issuer's billed subscriptions alone.
+	statedMs, billedShare float64
+}
+
+// limitRelayOutages lets no claim raise the sum of all issuers above the outage that this one's receipts show: their mean,
+// or the longest. An issuer learns the others' audiences late, so their shares can add up to more than 1 (P8).
+func limitRelayOutages(outages []claimedOutage) {
+	type senderGroup struct {
+		relay   uint32
+		isBrief bool
+	}
+	meansMs, limitsMs := map[senderGroup]float64{}, map[uint32]float64{}
+	for _, outage := range outages {
+		group := senderGroup{outage.claim.RelayId, outage.isBrief}
+		meansMs[group] += outage.billedShare * outage.statedMs
+		limitsMs[group.relay] = max(limitsMs[group.relay], meansMs[group], outage.statedMs)
+	}
+	for _, outage := range outages { // A MaxRelayOutageMs of 0 means no limit.
+		outage.claim.MaxRelayOutageMs = min(outage.claim.MaxRelayOutageMs, max(1, math.Round(limitsMs[outage.claim.RelayId])))
+	}
 }
 
 // raiseOutages makes up for quiet streams and for subscribers that sign nothing, which leave the mean outage far below the

@@ -21,6 +21,15 @@ type Tick struct {
 	// Now is network time. Status may be older.
 	Now    protocol.Timestamp
 	Status *apiv1.NetworkStatus
+	// Changes lead from the previous tick's billed counts to this one's, oldest first.
+	Changes []LoadChange
+}
+
+// LoadChange is the start of a billed subscription at Relay, or its end if BilledCount is negative.
+type LoadChange struct {
+	Stream      protocol.StreamID `json:"id"`
+	Relay       protocol.RelayID  `json:"relay"`
+	BilledCount float64           `json:"billed_count"`
 }
 
 // StreamLoad describes one of the sponsor's streams at a Tick.
@@ -61,6 +70,8 @@ type epochRecord struct {
 	// peakPay is the greatest pay per epoch that each relay's positions offered at once.
 	peakPay  map[protocol.RelayID]float64
 	receipts []storedReceipt
+	// changes holds each tick's Changes until the epoch is sealed.
+	changes [traffic.TicksPerEpoch][]LoadChange
 	// lastTickAt and lastTickSlot belong to the epoch's latest tick.
 	lastTickAt   protocol.Timestamp
 	lastTickSlot int
@@ -118,6 +129,10 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	}
 	previousRecord := t.epochs[epoch-1]
 	record, pay := t.openEpoch(epoch), map[protocol.RelayID]float64{}
+	// The first tick's changes may precede the epoch. A sender that it misses is brief in this epoch, as a new one is in the last.
+	if record.lastTickAt != 0 && epoch > 0 {
+		record.changes[slot] = append(record.changes[slot], tick.Changes...)
+	}
 	record.lastTickAt, record.lastTickSlot = tick.Now, slot
 	for load := range loads {
 		record.recordStream(slot, load)

@@ -60,8 +60,40 @@ type tickLoad struct{ total, home, billed, exclusive Load }
 type peakLoad struct {
 	Load
 	homeShare float64
-	// total is the greatest load of all subscriptions.
-	total Load
+	// total is the greatest load of all subscriptions, and billed that of this issuer's billed ones.
+	total, billed Load
+	// exclusiveWeight is the greatest sampleWeight of tickLoad.exclusive.
+	exclusiveWeight float64
+}
+
+// recordLoad takes the relay's load at one time.
+func (p *peakLoad) recordLoad(load tickLoad) {
+	p.total, p.billed = getMaxLoad(p.total, load.total), getMaxLoad(p.billed, load.billed)
+	p.sampleWeight = max(p.sampleWeight, load.total.sampleWeight*load.billed.sampleWeight/max(minMessages, load.home.sampleWeight))
+	p.deliveriesPerEpoch = max(p.deliveriesPerEpoch, load.total.deliveriesPerEpoch*load.billed.deliveriesPerEpoch/max(minMessages, load.home.deliveriesPerEpoch))
+	p.exclusiveWeight = max(p.exclusiveWeight, load.exclusive.sampleWeight)
+	p.homeShare = p.exclusiveWeight / max(minMessages, p.sampleWeight)
+}
+
+// recordPeaksBetweenTicks undoes each tick's changes in loads, and passes peaks the load after each start of a subscription.
+func (e *epochRecord) recordPeaksBetweenTicks(loads map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad, peaks map[protocol.RelayID]*peakLoad) {
+	for slot, changes := range e.changes {
+		for _, change := range slices.Backward(changes) {
+			stream, ticks := e.streams[change.Stream], loads[change.Relay]
+			if ticks == nil || stream == nil || !stream.isHome || stream.findPosition(change.Relay) < 0 {
+				continue
+			}
+			load := &ticks[slot]
+			if change.BilledCount > 0 {
+				peaks[change.Relay].recordLoad(*load)
+			}
+			for _, part := range []*Load{&load.total, &load.home, &load.billed} {
+				part.AddSubscriptions(-change.BilledCount, stream.messagesPerEpoch)
+				*part = getMaxLoad(*part, Load{}) // The tick lacks a subscription whose stream has closed.
+			}
+			load.exclusive.AddSubscriptions(-change.BilledCount*(1-stream.positions[stream.findPosition(change.Relay)].maxOtherShare), stream.messagesPerEpoch)
+		}
+	}
 }
 
 // sumMovedLoads returns each relay's load of the senders that came without a lease after movedAfter.
@@ -113,14 +145,10 @@ func (e *epochRecord) measurePeaks(epochMs float64) map[protocol.RelayID]*peakLo
 			max(moved.deliveriesPerEpoch, counted.deliveriesPerEpoch+uncounted.deliveriesPerEpoch),
 		}}
 		for _, tick := range ticks {
-			peak.total = getMaxLoad(peak.total, tick.total)
-			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))
-			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(minMessages, tick.home.deliveriesPerEpoch))
-		}
-		for _, tick := range ticks {
-			peak.homeShare = max(peak.homeShare, tick.exclusive.sampleWeight/max(minMessages, peak.sampleWeight))
+			peak.recordLoad(tick)
 		}
 		peaks[relay] = peak
 	}
+	e.recordPeaksBetweenTicks(loads, peaks)
 	return peaks
 }

@@ -380,3 +380,15 @@ func TestDrawnReceiptsOfTwoIssuersClaimAtMostTheOutage(t *testing.T) {
 	_, outageMs := rules.MergeOutageParts(slices.Concat(first.OutageParts, second.OutageParts))
 	require.EqualValues(t, 60_000, outageMs)
 }
+
+func TestStartsOnAClosedStreamDoNotRaiseThePeakLoad(t *testing.T) {
+	issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+		if elapsed == epochStart {
+			return []StreamLoad{newLoad(1, 600, 1), newLoad(2, 600, 0)}
+		}
+		return []StreamLoad{newLoad(1, 600, 1)}
+	})
+	issuer.epochs[2].changes[1] = slices.Repeat([]LoadChange{{Stream: 2, Relay: 1, BilledCount: 1}}, 5)
+	issuer.addReceipts(1, 1, epochLength, newOutage(60, 600, time.Minute))
+	require.InDelta(t, time.Minute.Milliseconds(), issuer.closeEpoch().OutageMs, 1)
+}

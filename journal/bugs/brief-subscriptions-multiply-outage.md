@@ -18,6 +18,6 @@ other senders (internal/withholding/brief.go). The pause then cost 1.1 s.
 **Rejected on paper.** Adding the brief senders to everyone's peak lets a dropper's own account dilute all claims, since a sender states its own probability. Ignoring them makes
 refusals of short subscriptions free.
 
-**Cost.** Outages of brief and of long subscriptions at different times count as the greater of the two sums. Longer subscriptions [can still outnumber the peak](overlapping-audiences-double-outage.md), at most twice.
+**Cost.** Outages of brief and of long subscriptions at different times count as the greater of the two sums. Longer subscriptions [could still outnumber the peak](overlapping-audiences-double-outage.md).
 
 **Test.** `TestSubscriptionsBetweenTwoTicksClaimAnOutageOnce` in internal/issuer.
