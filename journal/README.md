@@ -251,6 +251,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that freezes in a short pause of a busy stream stalls its subscribers for half a minute](bugs/freeze-after-burst-stalls.md)
 - [A full disk during an archive rebuild hangs the node, which still says `ready`](bugs/full-disk-hangs-rebuild.md)
 - [Relays with a full history never slow the publisher, so a slow reader loses messages](bugs/full-history-disables-backpressure.md)
+- [A route change among full relays exceeds one relay's capacity while the others have room](bugs/full-relays-overfill-small-relay.md)
 - [After a genesis from the future, a statement prints a period that excludes its movements](bugs/future-genesis-misdates-statement.md)
 - [A clean publisher restart repeats the gap of an earlier crash](bugs/gap-after-clean-close-of-idle-run.md)
 - [After a move during a partition, a gap begins above confirmed messages](bugs/gap-begins-above-confirmed-message.md)

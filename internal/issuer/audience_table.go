@@ -134,10 +134,11 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed.isResumed = held != nil && held.isResumed || held == nil && request.previous != nil && renewed.movedAt == 0
 	t.isBilling = t.isBilling || renewed.isBilled()
-	if held != nil && renewed.hasTransport(request.route, held.slot) && t.moveTicketLocked(a, request.route, held) {
+	canKeepSlot := held != nil && renewed.hasTransport(request.route, held.slot)
+	if canKeepSlot && t.moveTicketLocked(a, request.route, held) {
 		// The earlier ticket stays valid when a shorter token renews it.
 		renewed.slot, renewed.drawnSlot, renewed.expiresAt = held.slot, held.drawnSlot, max(held.expiresAt, renewed.expiresAt)
-	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
+	} else if err := t.assignSlotLocked(a, request, renewed, canKeepSlot); err != nil {
 		return leaseTerms{}, err
 	}
 	renewed.primary, renewed.primarySince = renewed.findPrimary(request.route, renewed.slot), request.now
@@ -164,8 +165,8 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	return t.drawTermsLocked(a, request, renewed), nil
 }
 
-// moveTicketLocked counts held at the primary that a changed route gives its slot. If that relay is full and another is
-// not, it counts held nowhere and returns false.
+// moveTicketLocked counts held at the primary that a changed route gives its slot. If that relay is full and another has
+// more room, it counts held nowhere and returns false.
 func (t *audienceTable) moveTicketLocked(a *audience, route *apiv1.StreamRoute, held *lease) bool {
 	position := findPrimaryPosition(route, held.slot)
 	if held.primary == 0 || held.primary == protocol.RelayID(route.GetRelays()[position].GetRelayId()) {
@@ -174,11 +175,29 @@ func (t *audienceTable) moveTicketLocked(a *audience, route *apiv1.StreamRoute, 
 	if a.countedRoute != nil {
 		t.openLoadLocked(a.countedRoute.GetRelays()[findPrimaryPosition(a.countedRoute, held.slot)]).ticketCount--
 	}
-	if _, err := t.choosePositionLocked(route, held.slot, held); err == nil && !t.hasCapacityLocked(route, position, held) && route.GetRelays()[position].GetRelayId() != 0 {
+	if !t.hasCapacityLocked(route, position, held) && route.GetRelays()[position].GetRelayId() != 0 && t.findLeastFullLocked(route, position, held) != position {
 		return false
 	}
 	t.openLoadLocked(route.GetRelays()[position]).ticketCount++
 	return true
+}
+
+// findLeastFullLocked returns the position whose relay has the lowest share of its capacity in use once it takes added.
+// It returns preferred unless another position is better.
+func (t *audienceTable) findLeastFullLocked(route *apiv1.StreamRoute, preferred int, added *lease) int {
+	getUtilization := func(position int) float64 {
+		relay := route.GetRelays()[position]
+		if relay.GetRelayId() == 0 || !added.hasTransport(route, protocol.Slot(position)) {
+			return math.Inf(1)
+		}
+		return float64(t.openLoadLocked(relay).ticketCount+1) / float64(protocol.GetRelayCapacity(relay.GetCapacity()))
+	}
+	for position := range route.GetRelays() {
+		if getUtilization(position) < getUtilization(preferred) {
+			preferred = position
+		}
+	}
+	return preferred
 }
 
 func (t *audienceTable) admitNewLeaseLocked(a *audience, request leaseRequest) error {
@@ -192,7 +211,9 @@ func (t *audienceTable) admitNewLeaseLocked(a *audience, request leaseRequest) e
 	return nil
 }
 
-func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease) error {
+// assignSlotLocked gives a holder that isDisplaced by a route change the least full relay if all are full, because a refusal
+// would not disconnect it.
+func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease, isDisplaced bool) error {
 	if err := t.admitNewLeaseLocked(a, request); err != nil {
 		return err
 	}
@@ -208,8 +229,10 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 		a.removeInherited(assigned.slot)
 	} else {
 		position, err := t.choosePositionLocked(request.route, assigned.drawnSlot, assigned)
-		if err != nil {
+		if err != nil && !isDisplaced {
 			return err
+		} else if err != nil {
+			position = t.findLeastFullLocked(request.route, position, assigned)
 		}
 		assigned.slot = drawSlot(position, len(a.Positions))
 	}

@@ -135,3 +135,28 @@ func TestRestartedSubscriptionAvoidsItsAccountsOtherPrimary(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalsAfterARouteChangeSpreadOverFullRelaysByCapacity(t *testing.T) {
+	for _, renewalsPerTick := range []int{1, 100, 1000} {
+		// The five relays admit 330 subscribers, and the four that remain have a capacity of 340.
+		table, requests := newTestAudiences(t, 1, 100), make([]leaseRequest, 330)
+		table.routes[1].Relays[4].Capacity = 40
+		for index := range requests {
+			requests[index] = table.newRequest(1, 0)
+			table.requireLease(requests[index])
+		}
+		table.countSubscribers(1, 0)
+		table.routes[1] = table.routes[1].CloneVT()
+		table.routes[1].Relays[0] = new(apiv1.RelayEndpoint)
+		primaryCounts := map[*apiv1.RelayEndpoint]uint32{}
+		for index, request := range requests {
+			request.route = table.routes[1]
+			if primaryCounts[ticket.GetPrimaryRelay(request.route, table.requireLease(request).slot)]++; (index+1)%renewalsPerTick == 0 {
+				table.countSubscribers(1, 0)
+			}
+		}
+		for relay, count := range primaryCounts {
+			require.LessOrEqual(t, count, relay.Capacity, "relay %d, %d renewals in a tick", relay.RelayId, renewalsPerTick)
+		}
+	}
+}

@@ -24,6 +24,6 @@ its position is vacant. The ledger counts a vacant position's subscribers at no 
 **Fix.** A renewal whose slot has a new primary draws another slot if that relay is full and another is not (`moveTicketLocked`). The tickets of a vacant position count at the
 relays that serve them. Both changes of the route then withheld nothing.
 
-**Cost.** A tick visits each lease of a stream with a vacancy. If every relay is full, the subscriber keeps its slot, because a refusal would not disconnect it either.
+**Cost.** A tick visits each lease of a stream with a vacancy. If every relay is full, the subscriber gets [the least full](full-relays-overfill-small-relay.md), because a refusal would not disconnect it either.
 
 **Test.** `TestRenewalsAfterARouteChangeKeepToARelaysCapacity` in internal/issuer.
