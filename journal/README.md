@@ -481,6 +481,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
 - [Confirmed messages are unreadable after a service key change on an empty issuer](bugs/service-key-empty-issuer.md)
 - [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
+- [One relay's many periods of service use up the publisher's free fee units, and the others go unpaid](bugs/service-reports-exceed-free-fees.md)
 - [One frozen relay blocks a page's connections to all relays behind the same proxy](bugs/shared-proxy-blocks-page.md)
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [A stream that was shed once cannot regain its bandwidth from another stream](bugs/shed-stream-never-regains-bandwidth.md)

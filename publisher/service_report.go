@@ -23,6 +23,11 @@ type serviceKey struct {
 	startMs, endMs int64
 }
 
+type servicePosition struct {
+	relay    protocol.RelayID
+	streamID uint32
+}
+
 // serviceRecords lists, in ascending order, the streams that a relay served throughout a period.
 type serviceRecords map[serviceKey][]uint32
 
@@ -45,14 +50,10 @@ type serviceMemory struct{ routed, ended serviceRecords }
 
 // update takes the present routes' service, and forgets whatever lies outside outages.
 func (m *serviceMemory) update(routed serviceRecords, outages []*apiv1.Period) {
-	type position struct {
-		relay    protocol.RelayID
-		streamID uint32
-	}
-	isRouted := map[position]bool{}
+	isRouted := map[servicePosition]bool{}
 	for served, streamIDs := range routed {
 		for _, streamID := range streamIDs {
-			isRouted[position{served.relay, streamID}] = true
+			isRouted[servicePosition{served.relay, streamID}] = true
 		}
 	}
 	ended := serviceRecords{}
@@ -61,7 +62,7 @@ func (m *serviceMemory) update(routed serviceRecords, outages []*apiv1.Period) {
 	}
 	for served, streamIDs := range m.routed {
 		for _, streamID := range streamIDs {
-			if !isRouted[position{served.relay, streamID}] {
+			if !isRouted[servicePosition{served.relay, streamID}] {
 				ended.addOverlaps(served, outages, streamID)
 			}
 		}
@@ -100,8 +101,9 @@ func (p *Publisher) saveService() {
 func (p *Publisher) reportService() {
 	defer p.saveService()
 	for range traffic.IterateTicks(p.lifetime, p.epochLength) {
+		outages := p.view.GetSnapshot().Status.GetUnobservedPeriods() // saveService must not have an older list.
 		p.saveService()
-		if err := p.submitChangedService(p.lifetime); err != nil {
+		if err := p.submitChangedService(p.lifetime, outages); err != nil {
 			p.config.Logger.Debug("service report failed; a later tick repeats it", "error", err)
 		}
 	}
@@ -111,21 +113,18 @@ func (p *Publisher) reportService() {
 func (p *Publisher) reportLastService() {
 	ctx, cancel := context.WithTimeout(context.Background(), publishercore.ProgressTimeout)
 	defer cancel()
-	if err := p.submitChangedService(ctx); err != nil {
+	if err := p.submitChangedService(ctx, p.view.GetSnapshot().Status.GetUnobservedPeriods()); err != nil {
 		p.config.Logger.Warn("cannot report the relays' service during a ledger outage", "error", err)
 	}
 }
 
-func (p *Publisher) submitChangedService(ctx context.Context) error {
-	records := p.collectService(p.view.GetSnapshot().Status.GetUnobservedPeriods())
-	if maps.EqualFunc(records, p.state.reportedService, slices.Equal) {
-		return nil
-	}
-	if err := p.submitService(ctx, records); err != nil {
+func (p *Publisher) submitChangedService(ctx context.Context, outages []*apiv1.Period) error {
+	ctx, cancel := context.WithTimeout(ctx, p.epochLength)
+	defer cancel()
+	return p.state.reportedService.submitRecords(p.collectService(outages), outages, func(report *apiv1.ReportService) error {
+		_, err := p.config.Ledger.Submit(ctx, p.config.Key, transaction.NewBody(report))
 		return err
-	}
-	p.state.reportedService = records
-	return nil
+	})
 }
 
 // takeServedStreams returns the routed streams, and those that have left the routes since the last call.
@@ -196,25 +195,68 @@ func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
 	return records
 }
 
-// submitService sends the oldest periods first, because the ledger ignores time before a period that it has credited.
-func (p *Publisher) submitService(ctx context.Context, records serviceRecords) error {
-	var reports []*apiv1.ReportService
-	streamCount := traffic.MaxReportSize
-	for _, key := range records.listKeys() {
-		for ids := range slices.Chunk(records[key], traffic.MaxReportSize) {
-			if streamCount += len(ids); streamCount > traffic.MaxReportSize {
-				reports, streamCount = append(reports, new(apiv1.ReportService)), len(ids)
-			}
-			report := reports[len(reports)-1]
-			report.Records = append(report.Records, &apiv1.ServiceRecord{RelayId: uint32(key.relay), Period: &apiv1.Period{StartMs: key.startMs, EndMs: key.endMs}, StreamIds: ids})
-		}
+// serviceProgress is what the ledger has acknowledged since lastOutage ended. Repeats would use up the publisher's free fee units.
+type serviceProgress struct {
+	lastOutage      *apiv1.Period
+	reportedUntilMs map[servicePosition]int64
+}
+
+// submitRecords passes submit the records that end after the acknowledged ones. A new outage repeats all of them, because a
+// restore may have lost their reports.
+func (s *serviceProgress) submitRecords(records serviceRecords, outages []*apiv1.Period, submit func(*apiv1.ReportService) error) error {
+	if len(outages) == 0 {
+		*s = serviceProgress{}
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, p.epochLength)
-	defer cancel()
-	for _, report := range reports {
-		if _, err := p.config.Ledger.Submit(ctx, p.config.Key, transaction.NewBody(report)); err != nil {
+	if lastOutage := outages[len(outages)-1]; !lastOutage.EqualVT(s.lastOutage) {
+		*s = serviceProgress{lastOutage, map[servicePosition]int64{}}
+	}
+	for _, report := range newServiceReports(s.listRounds(records)) {
+		if err := submit(report); err != nil {
 			return err
+		}
+		for _, record := range report.Records {
+			for _, streamID := range record.StreamIds {
+				position := servicePosition{protocol.RelayID(record.RelayId), streamID}
+				s.reportedUntilMs[position] = max(s.reportedUntilMs[position], record.Period.EndMs)
+			}
 		}
 	}
 	return nil
+}
+
+// listRounds gives each position's next unreported period to each round, so that a relay with many delays no other. It takes
+// the oldest first, because the ledger may ignore time before a period that it has credited.
+func (s *serviceProgress) listRounds(records serviceRecords) (rounds []serviceRecords) {
+	roundCounts := map[servicePosition]int{}
+	for _, key := range records.listKeys() {
+		for _, streamID := range records[key] {
+			position := servicePosition{key.relay, streamID}
+			if key.endMs <= s.reportedUntilMs[position] {
+				continue
+			}
+			index := roundCounts[position]
+			if roundCounts[position]++; index == len(rounds) {
+				rounds = append(rounds, serviceRecords{})
+			}
+			rounds[index][key] = append(rounds[index][key], streamID)
+		}
+	}
+	return rounds
+}
+
+func newServiceReports(rounds []serviceRecords) (reports []*apiv1.ReportService) {
+	streamCount := traffic.MaxReportSize
+	for _, records := range rounds {
+		for _, key := range records.listKeys() {
+			for ids := range slices.Chunk(records[key], traffic.MaxReportSize) {
+				if streamCount += len(ids); streamCount > traffic.MaxReportSize {
+					reports, streamCount = append(reports, new(apiv1.ReportService)), len(ids)
+				}
+				report := reports[len(reports)-1]
+				report.Records = append(report.Records, &apiv1.ServiceRecord{RelayId: uint32(key.relay), Period: &apiv1.Period{StartMs: key.startMs, EndMs: key.endMs}, StreamIds: ids})
+			}
+		}
+	}
+	return reports
 }

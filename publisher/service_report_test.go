@@ -1,11 +1,14 @@
 package publisher
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/traffic"
 )
 
 func TestServiceOutlastsItsRouteUntilTheOutageExpires(t *testing.T) {
@@ -19,4 +22,59 @@ func TestServiceOutlastsItsRouteUntilTheOutageExpires(t *testing.T) {
 	}
 	memory.update(serviceRecords{}, []*apiv1.Period{{StartMs: 900, EndMs: 1000}})
 	require.Empty(t, memory.ended)
+}
+
+// meteredLedger has the free fee units of a publisher of one stream.
+type meteredLedger struct {
+	unitCount int
+	servedMs  map[uint32]int64
+	untilMs   map[uint32]int64
+}
+
+func (l *meteredLedger) submitReport(report *apiv1.ReportService) error {
+	const freeUnitCount = 288
+	unitCount := l.unitCount + report.SizeVT()/transaction.BytesPerFeeUnit + 1
+	if unitCount > freeUnitCount {
+		return errors.New("fee unpaid")
+	}
+	l.unitCount = unitCount
+	for _, record := range report.Records {
+		l.servedMs[record.RelayId] += max(0, record.Period.EndMs-max(record.Period.StartMs, l.untilMs[record.RelayId]))
+		l.untilMs[record.RelayId] = max(l.untilMs[record.RelayId], record.Period.EndMs)
+	}
+	return nil
+}
+
+func TestManyPeriodsOfServiceFitTheFreeFeeUnits(t *testing.T) {
+	const startMs, periodCount = 1_800_000_000_000, 4096
+	outages := []*apiv1.Period{{StartMs: startMs, EndMs: startMs + (periodCount+1)*1000}}
+	// jitterMs is the error of the conversion to network time. Relay 2 serves only after the last period of relay 1.
+	listRecords := func(jitterMs int64) serviceRecords {
+		records := serviceRecords{{2, startMs + periodCount*1000, outages[0].EndMs}: {7}}
+		for index := range int64(periodCount) {
+			records[serviceKey{1, startMs + index*1000 + jitterMs, startMs + index*1000 + 900 + jitterMs}] = []uint32{7}
+		}
+		return records
+	}
+	var progress serviceProgress
+	ledger := &meteredLedger{servedMs: map[uint32]int64{}, untilMs: map[uint32]int64{}}
+	require.Error(t, progress.submitRecords(listRecords(0), outages, ledger.submitReport))
+	require.EqualValues(t, 1000, ledger.servedMs[2])
+
+	ledger.unitCount = 0
+	for tick := range int64(traffic.TicksPerEpoch) {
+		require.NoError(t, progress.submitRecords(listRecords(tick%2), outages, ledger.submitReport))
+	}
+	require.InDelta(t, periodCount*900, ledger.servedMs[1], 2)
+}
+
+func TestServiceIsReportedAgainAfterANewOutage(t *testing.T) {
+	var progress serviceProgress
+	records, reportCount := serviceRecords{{1, 100, 200}: {7}}, 0
+	countReport := func(*apiv1.ReportService) error { reportCount++; return nil }
+	outages := []*apiv1.Period{{StartMs: 100, EndMs: 200}, {StartMs: 300, EndMs: 400}}
+	for index, outageCount := range []int{1, 1, 2, 2} {
+		require.NoError(t, progress.submitRecords(records, outages[:outageCount], countReport))
+		require.Equal(t, index/2+1, reportCount)
+	}
 }

@@ -41,7 +41,7 @@ type stateDirectory struct {
 	routeCachePath, sequencePath, servicePath string
 	// storedService is what earlier processes saw of a ledger outage. Only reportService uses it and the next two fields.
 	storedService   serviceRecords
-	reportedService serviceRecords
+	reportedService serviceProgress
 	serviceMemory   serviceMemory
 	// storedGeneration is the lowest generation that earlier processes left unused.
 	storedGeneration wire.Generation
