@@ -17,7 +17,12 @@ func (h *History) sumUnreleasedPay() map[uint32]uint64 {
 		for _, payment := range settlement.GetPayments() {
 			if id := payment.GetRelayId(); settlement.GetEpoch() <= h.Final.Status.GetSettledEpoch() && servedCounts[id] < heldEpochCount {
 				sums[id] += payment.GetAmount()
-				if 2*(payment.GetUnpaidMs()+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() && !awaitsReports {
+				unservedMs := payment.GetUnpaidMs() + settlement.GetUnobservedMs()
+				// Undecided time is not yet served, but an epoch that ends without a case counts in spite of it.
+				if payment.GetHeld() {
+					unservedMs += payment.GetUndecidedMs()
+				}
+				if 2*unservedMs <= h.Epoch.Milliseconds() && !awaitsReports {
 					servedCounts[id]++
 				}
 			}

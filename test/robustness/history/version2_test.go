@@ -71,6 +71,14 @@ func holdFivePayments(h *History) {
 	interruptLedger(h, 11_500)
 }
 
+// holdPayForUndecidedTime ends epoch 5 with a case, and with under half of its time decided as served.
+func holdPayForUndecidedTime(h *History) {
+	holdFivePayments(h)
+	interruptLedger(h, 0)
+	payment := h.ListSettlements()[4].Payments[0]
+	payment.Held, payment.UndecidedMs = true, 3_001
+}
+
 // withholdAfterCut takes the pay of 3.5 s, rounded up: a position earns 5 in an epoch, and 2 s were unpaid.
 func withholdAfterCut(h *History) {
 	addSecondPosition(h)
@@ -265,6 +273,8 @@ var version2Changes = []struct {
 		func(h *History) { interruptLedger(h, 6_000) },
 	},
 	{"held_pay", "epoch long after unobserved time does not count", holdFivePayments, func(h *History) { interruptLedger(h, 11_499) }},
+	{"held_pay", "epoch with undecided time and no case does not count", holdPayForUndecidedTime, func(h *History) { h.ListSettlements()[4].Payments[0].Held = false }},
+	{"held_pay", "half-served epoch with a case does not count", holdPayForUndecidedTime, func(h *History) { h.ListSettlements()[4].Payments[0].UndecidedMs-- }},
 	{
 		"held_pay", "late seal is observed",
 		func(h *History) {
