@@ -14,6 +14,10 @@ limited ticket, [so that every sample is admitted](../relay-admission.md#overloa
 [limited tickets](../limited-tickets.md) too. By the code it does so until the stream has advanced by 1,536 batches, or until its first
 renewal after 15 to 22 minutes with the default epoch. That is 5 minutes on this stream. An audience whose subscriptions are shorter is never limited.
 
-**Fix.** None was tried. Closing limited tickets for bandwidth would close samples too, which an auditor counts against the relay.
+**Rejected on paper.** Neither option was built.
+
+- Closing the oldest limited tickets, as the limit of connections does. A relay must not be able to tell a sample from a new subscription, so this closes samples too,
+  and an auditor counts that against the relay. A publisher that exceeds its declared rate could then get honest relays ejected.
+- Counting limited tickets, and closing only the others. An audience of short subscriptions would then displace every long one, and still exceed the limit.
 
 **Test.** `test/reproductions/run clients/new-subscriptions-exceed-bandwidth`.
