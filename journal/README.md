@@ -172,6 +172,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscriber that is stopped until its ticket expires loses its backlog](bugs/backlog-lost-with-connection.md)
 - [A backup cannot be written to a USB disk](bugs/backup-needs-hard-links.md)
 - [One reset of a backup's connection loses the backlog while the primary is unreachable](bugs/backup-reset-drops-backlog.md)
+- [A sample that ages as a backup spins on an expired timer once its link is closed](bugs/backup-sample-spins-without-link.md)
 - [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
 - [Subscriptions between two ticks of an issuer multiply a relay's outage](bugs/brief-subscriptions-multiply-outage.md)
 - [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
@@ -503,6 +504,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
 - [A node with a slow clock gives a statement of a past period that later changes](bugs/slow-clock-changes-past-statement.md)
 - [A slow client clock shortens the time for which a request key prevents a second payment](bugs/slow-clock-shortens-request-key.md)
+- [A handshake of over 500 ms ends a juror's watch, so a silent relay stays](bugs/slow-handshake-ends-silence-watch.md)
 - [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
 - [A relay whose link to the ledger becomes slow loses all pay](bugs/slow-ledger-link-burns-pay.md)
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)

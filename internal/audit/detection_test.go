@@ -59,6 +59,15 @@ func TestSmallestSeatEjectsARelayThatForwardsNothing(t *testing.T) {
 	}
 }
 
+func TestSlowHandshakeDoesNotEndASilenceWatch(t *testing.T) {
+	for _, isSilent := range []bool{true, false} {
+		relay := modelRelay{isSilent: isSilent, handshakeDelay: time.Second}
+		model := newAuditModel([]modelPosition{{stream: quietStream, relay: relay, subscriberCount: 40}}, 1)
+		ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages))
+		require.Equal(t, isSilent, isEjecting, "%v", ballot)
+	}
+}
+
 func TestSmallestSeatEjectsASilentRelayThatClosesIdleConnections(t *testing.T) {
 	model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true, connectionTimeout: time.Minute}, subscriberCount: 40}}, 1)
 	var err error

@@ -312,7 +312,7 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	// The relay and each control may need a dial and a silence. No relay can hold the sample for longer.
 	relayCount := time.Duration(1 + len(s.Ticket.Controls))
 	timeoutAt := s.openedAt.Add(s.window.age + s.window.duration + relayCount*(s.getSilenceTimeout()+subscribercore.DefaultConnectTimeout))
-	s.wakeAt = subscribercore.GetEarliest(timeoutAt, s.switchAt)
+	s.wakeAt = timeoutAt
 	if !s.windowStart.IsZero() && !s.isWindowOver {
 		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
 	}
@@ -330,6 +330,9 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		return s.completeSample(now)
 	} else if s.hasProgress() {
 		s.actions = append(s.actions, LinkAction{Kind: ReportProgress})
+	}
+	if s.link.Link != nil { // Without a link, no Tick clears switchAt.
+		s.wakeAt = subscribercore.GetEarliest(s.wakeAt, s.switchAt)
 	}
 	s.wakeAt = subscribercore.GetEarliest(s.wakeAt, subscribercore.GetEarliest(s.link.getWakeTime(), s.outage.control.getWakeTime()))
 	return s.actions

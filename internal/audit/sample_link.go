@@ -98,7 +98,8 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		if l.fedAt = now; !wasOpen {
 			l.handshakeDuration = now.Sub(l.dialedAt)
 		}
-		if observation.ShouldPing {
+		// A watch sends only its final Ping. It could not tell that Pong from an earlier one.
+		if observation.ShouldPing && !s.window.isWatch {
 			s.sendRequest(l, PingLink, subscribercore.Mode{})
 		}
 	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) < 2*s.timing.Deadline:

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -49,6 +51,22 @@ func TestSilenceIsARelayFaultOnlyIfItEndsInASkip(t *testing.T) {
 	concealed := relayScript{acceptDial, func(_ protocol.RelayID, index int) bool { return index > 20 }}.runSample(t)
 	require.Zero(t, concealed.getDowntimeLoss())
 	require.InDelta(t, concealed.window.meanMessages, concealed.getLoss(classRelay), 0.5, "only the window's part of the 20 skipped batches counts")
+}
+
+func TestBackupSampleWithoutALinkSetsNoExpiredTimer(t *testing.T) {
+	// The target's head is an epoch old, so the sample closes its link. No control answers before the switch is due.
+	model := sampleModel{stream: modelStream{frameInterval: time.Second, stoppedAt: -testEpochLength}, control: modelRelay{ignoresDials: true}}
+	sample := &Sample{
+		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls},
+		window: window{age: time.Second, duration: time.Second, isBackup: true},
+		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline},
+	}
+	model.sample, model.feeds = sample, map[LinkID]*modelFeed{}
+	tick := func() { model.executeActions(sample.Tick(model.getTime())) }
+	for tick(); !sample.IsDone(); model.runNextEvent(sample.GetWakeTime(), tick) {
+		require.True(t, sample.GetWakeTime().After(model.getTime()), "the wake time has passed at %s", model.now)
+	}
+	require.Greater(t, model.now, sample.window.age)
 }
 
 func TestSampleLeavesARelayThatIsFarBehind(t *testing.T) {

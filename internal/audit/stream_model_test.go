@@ -82,6 +82,8 @@ type modelRelay struct {
 	isSilent, ignoresPings, ignoresDials bool
 	// connectionTimeout, unless it is 0, is the time after which it closes each connection.
 	connectionTimeout time.Duration
+	// handshakeDelay is added to the round trips of each dial.
+	handshakeDelay time.Duration
 	// The probabilities that it skips a delivery, sends one after lateDelay, and refuses a subscription.
 	skipRate, lateRate, refusalRate float64
 	lateDelay                       time.Duration
@@ -192,7 +194,8 @@ func (m *sampleModel) executeActions(actions []LinkAction) {
 			if m.feeds[action.Link] = (&modelFeed{id: action.Link, relay: m.control}); action.Relay == scriptedTarget {
 				m.feeds[action.Link].relay = m.target
 			}
-			m.scheduleFeedEvent(m.feeds[action.Link], m.now+3*modelRoundTrip, func(feed *modelFeed) { m.acceptFeed(feed, action) })
+			acceptedAt := m.now + 3*modelRoundTrip + m.feeds[action.Link].relay.handshakeDelay
+			m.scheduleFeedEvent(m.feeds[action.Link], acceptedAt, func(feed *modelFeed) { m.acceptFeed(feed, action) })
 		default:
 			m.scheduleFeedEvent(m.feeds[action.Link], m.now+modelRoundTrip, func(feed *modelFeed) { m.answerRequest(feed, action) })
 		}

@@ -12,7 +12,7 @@ Status: open
 | 60 s | 107 of 192 | 9 of 400 |
 | 600 s | 52 of 96 | 0 of 96 |
 
-Real processes at `T` = 40 s can miss the deadline with reports too. On a loaded machine, 1 or 2 of 4 silent relays were late in three of four runs. Alone, one run had none. The cause of those was not traced.
+Late ejections with reports, on a loaded machine, were [another bug](slow-handshake-ends-silence-watch.md).
 
 **Cause.** At `T` = 40 s the watch takes 65 s of the 120. The sweep needs up to 20 s to reach the relay. Its sample waits 17 s for a skip, and the brief ones that
 follow take 8 s. A first sample on a stream with a reported rate of 0 loses no message, and costs another 17 s.
