@@ -2,5 +2,7 @@
 
 package node
 
-// checkUnlocked has nothing to check, because a held lock makes lockDirectory fail with a sharing violation here.
-func checkUnlocked(string) error { return nil }
+import "io"
+
+// acquireReadLock takes no lock. A held one makes lockDirectory fail with a sharing violation here.
+func acquireReadLock(string) (io.Closer, error) { return nil, nil }

@@ -5,21 +5,22 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 )
 
-// checkUnlocked returns an error if another process holds the lock of lockDirectory at path. It needs only read access.
-func checkUnlocked(path string) error {
+// acquireReadLock excludes another process's lockDirectory until the result is closed. It needs only read access to the
+// lock file at path, and returns nil if there is none.
+func acquireReadLock(path string) (io.Closer, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	defer file.Close()
 	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK}); err != nil {
-		return fmt.Errorf("lock %s, which a running node may hold: %w", path, err)
+		return nil, errors.Join(fmt.Errorf("lock %s, which a running node may hold: %w", path, err), file.Close())
 	}
-	return nil
+	return file, nil
 }

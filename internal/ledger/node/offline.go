@@ -80,13 +80,14 @@ func SalvageDirectory(
 		return summary, err
 	}
 	lock, err := lockDirectory(vfs.Default, dataDirectory)
-	if err == nil {
-		defer lock.Close()
-	} else if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
-		err = checkUnlocked(filepath.Join(dataDirectory, lockFileName))
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
+		lock, err = acquireReadLock(filepath.Join(dataDirectory, lockFileName))
 	}
 	if err != nil {
 		return summary, err
+	}
+	if lock != nil {
+		defer lock.Close()
 	}
 	copyDirectory, err := os.MkdirTemp(scratchDirectory, ".salvage-")
 	if err != nil {

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
@@ -34,6 +34,25 @@ func TestSalvageNeedsNoWritePermission(t *testing.T) {
 		require.NoError(t, syscall.Setfsuid(12345))
 		defer func() { require.NoError(t, syscall.Setfsuid(0)) }()
 	}
-	_, err := node.SalvageDirectory(l.Genesis, directory, scratchDirectory, slog.New(slog.DiscardHandler), io.Discard)
+	lockFile, err := os.Open(filepath.Join(directory, "lock"))
 	require.NoError(t, err)
+	defer lockFile.Close()
+	probe := &lockProbe{file: lockFile}
+	_, err = node.SalvageDirectory(l.Genesis, directory, scratchDirectory, slog.New(slog.DiscardHandler), probe)
+	require.NoError(t, err)
+	require.True(t, probe.wasLocked, "a node could start on the directory during the salvage")
+}
+
+// lockProbe records whether a node's lock of file would have been refused at the last Write.
+type lockProbe struct {
+	file      *os.File
+	wasLocked bool
+}
+
+func (p *lockProbe) Write(data []byte) (int, error) {
+	// Unlike F_GETLK, F_OFD_GETLK also reports the locks of this process.
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	err := unix.FcntlFlock(p.file.Fd(), unix.F_OFD_GETLK, &lock)
+	p.wasLocked = lock.Type != unix.F_UNLCK
+	return len(data), err
 }

@@ -32,6 +32,11 @@ func readDirectory(t *testing.T, directory string) map[string]string {
 	return contents
 }
 
+// unreadableSource fails at every offset, so it has no end either.
+type unreadableSource struct{}
+
+func (unreadableSource) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
 func TestOfflineCommandsKeepTheLogOfADamagedDirectory(t *testing.T) {
 	l := startAdministeredLedger(t, ledgertest.Config{EpochLength: time.Minute})
 	backup, directory, logger := l.takeBackup(), l.GetDirectory(1), slog.New(slog.DiscardHandler)
@@ -43,6 +48,8 @@ func TestOfflineCommandsKeepTheLogOfADamagedDirectory(t *testing.T) {
 	_, err := node.SalvageDirectory(l.Genesis, directory, scratchDirectory, logger, io.Discard)
 	require.ErrorContains(t, err, "run 'ledger repair' first")
 	_, err = node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(nil))
+	require.ErrorContains(t, err, "no intact copy of record 0")
+	_, err = node.RepairDirectory(l.Genesis, directory, logger, unreadableSource{})
 	require.ErrorContains(t, err, "no intact copy of record 0")
 	require.Equal(t, damaged, readDirectory(t, directory))
 	require.Empty(t, readDirectory(t, scratchDirectory))
