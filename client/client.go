@@ -40,7 +40,7 @@ type Config struct {
 	// PreferredNode is tried first. By default a random node is, which spreads clients evenly.
 	PreferredNode ReplicaID
 	// AttemptTimeout is how long one node may take before the next is tried. It doubles after every node has
-	// failed. The default is 3 s.
+	// failed, and a query then continues while its response keeps arriving. The default is 3 s.
 	AttemptTimeout time.Duration
 	// Dial opens every TCP connection. The default is net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

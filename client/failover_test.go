@@ -31,11 +31,14 @@ type fakeNode struct {
 	submit func(context.Context, *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error)
 	watch  func(context.Context, *apiv1.WatchRequest, *connect.ServerStream[apiv1.WatchUpdate]) error
 	export func(*connect.ServerStream[apiv1.FileChunk]) error
+	relay  *apiv1.Relay
 	// getNetwork may be nil.
 	getNetwork func(context.Context) error
 	// hasNoMethods makes the node answer as an earlier release does to a method that it lacks.
 	hasNoMethods bool
 	isSilent     bool
+	// isSlow makes the node respond through a slowResponseWriter.
+	isSlow bool
 }
 
 func (n fakeNode) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
@@ -51,6 +54,13 @@ func (n fakeNode) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReque
 		return n.UnimplementedLedgerServiceHandler.GetNetwork(ctx, request)
 	}
 	return new(apiv1.Network), n.getNetwork(ctx)
+}
+
+func (n fakeNode) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) (*apiv1.Relay, error) {
+	if n.relay == nil {
+		return n.UnimplementedLedgerServiceHandler.GetRelay(ctx, request)
+	}
+	return n.relay, nil
 }
 
 func (n fakeNode) Export(_ context.Context, _ *apiv1.ExportRequest, stream *connect.ServerStream[apiv1.FileChunk]) error {
@@ -69,6 +79,10 @@ func newClient(t *testing.T, nodes ...fakeNode) *client.Client {
 			handler = http.NotFoundHandler()
 		} else if node.isSilent {
 			handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		} else if next := handler; node.isSlow {
+			handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				next.ServeHTTP(slowResponseWriter{writer}, request)
+			})
 		}
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2, server.TLS = true, transport.NewServerConfig(certificate)

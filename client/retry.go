@@ -31,6 +31,9 @@ type attempt struct {
 	timeout time.Duration
 	// failureCount counts the failed attempts since the call last made progress.
 	failureCount int
+	// hasTriedAllNodes is true once every node has failed. The client's own link may be the cause, so a timeout then
+	// limits only the wait for the next byte of a response.
+	hasTriedAllNodes bool
 }
 
 // retry runs try on one node after another until it succeeds, its error is final, or ctx ends. A long-running
@@ -49,7 +52,7 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 			return ErrClosed
 		}
 		node, nodeCount := c.nodes.getCurrent()
-		current.node = node
+		current.node, current.hasTriedAllNodes = node, current.failureCount >= nodeCount
 		current.timeout = c.config.AttemptTimeout << min(current.failureCount/nodeCount, maxTimeoutDoublings)
 		err := try(&current)
 		if err == nil {
@@ -111,11 +114,16 @@ func call[Request, Response any](
 // callWithin is a daemoncalls.Failover.
 func (c *Client) callWithin(ctx context.Context, limits daemoncalls.RetryLimits, try func(context.Context, service) error) error {
 	return c.retryWithin(ctx, min(cmp.Or(limits.Backoff, maxBackoff), maxBackoff), func(current *attempt) error {
-		_, nodeCount := c.nodes.getCurrent()
-		failoverShare := limits.FailoverTime / time.Duration(nodeCount/2+1)
-		ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(limits.AttemptTimeout, current.timeout), cmp.Or(failoverShare, current.timeout), current.timeout))
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.lifetime, cancel)()
+		if current.hasTriedAllNodes && limits == (daemoncalls.RetryLimits{}) {
+			return callWithIdleTimeout(ctx, current.timeout, func(ctx context.Context) error { return try(ctx, current.node.getService()) })
+		}
+		_, nodeCount := c.nodes.getCurrent()
+		failoverShare := limits.FailoverTime / time.Duration(nodeCount/2+1)
+		ctx, cancelTimeout := context.WithTimeout(ctx, min(cmp.Or(limits.AttemptTimeout, current.timeout), cmp.Or(failoverShare, current.timeout), current.timeout))
+		defer cancelTimeout()
 		return try(ctx, current.node.getService())
 	})
 }

@@ -25,6 +25,9 @@ func receiveStream[Request, Response any](
 	defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
 	silenceTimer := time.AfterFunc(max(c.config.AttemptTimeout, silenceTimeout), func() { cancel(errStreamSilent) })
 	defer silenceTimer.Stop()
+	if current.hasTriedAllNodes {
+		ctx = withProgressCallback(ctx, func() { silenceTimer.Reset(silenceTimeout) })
+	}
 
 	stream, err := method(current.node.getService(), ctx, request)
 	if err != nil {

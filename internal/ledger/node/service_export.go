@@ -14,8 +14,8 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state"
 )
 
-// chunkBytes is the size of the write buffer behind each FileChunk.
-const chunkBytes = 256 << 10
+// chunkBytes is the size of a FileChunk. Both ends time out on whole chunks, so one is no larger than an HTTP/2 frame.
+const chunkBytes = largeMessageBytes
 
 // waitForCheckpoint returns a signed checkpoint that covers at least recordCount records, within about one round.
 func (s *service) waitForCheckpoint(ctx context.Context, recordCount uint64) (*apiv1.LedgerCheckpoint, error) {

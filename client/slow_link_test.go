@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+)
+
+// slowResponseWriter sends at most 100 KiB/s.
+type slowResponseWriter struct{ http.ResponseWriter }
+
+func (w slowResponseWriter) Write(data []byte) (count int, err error) {
+	for part := range slices.Chunk(data, 2<<10) {
+		if _, err := w.ResponseWriter.Write(part); err != nil {
+			return count, err
+		}
+		w.Flush()
+		count += len(part)
+		time.Sleep(20 * time.Millisecond)
+	}
+	return count, nil
+}
+
+func (w slowResponseWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+
+// newLargeKey returns incompressible bytes that take over 5 s through a slowResponseWriter, which exceeds the longest attempt timeout and the watch timeout.
+func newLargeKey() []byte {
+	key := make([]byte, 512<<10)
+	_, _ = rand.Read(key)
+	return key
+}
+
+func TestQueryCompletesOnALinkThatIsSlowerThanEveryAttempt(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	relay, err := newClient(t, fakeNode{isSlow: true, relay: &apiv1.Relay{NodeKey: newLargeKey()}}).GetRelay(ctx, 1)
+	require.NoError(t, err)
+	require.Len(t, relay.NodeKey, 512<<10)
+}
+
+func TestWatchStartsOnALinkThatIsSlowerThanItsTimeout(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	node := fakeNode{isSlow: true, watch: func(_ context.Context, _ *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
+		return stream.Send(&apiv1.WatchUpdate{Sponsors: []*apiv1.Sponsor{{Key: newLargeKey()}}})
+	}}
+	errDone := errors.New("done")
+	err := newClient(t, node).Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return errDone })
+	require.ErrorIs(t, err, errDone)
+}
+
+func TestQueryLeavesASilentNodeAfterEveryNodeHasFailed(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	calls := make(chan struct{}, 100)
+	node := fakeNode{getNetwork: func(ctx context.Context) error {
+		if calls <- struct{}{}; len(calls) > 2 {
+			return connect.NewError(connect.CodeNotFound, errors.New("third call"))
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}}
+	_, err := newClient(t, node).GetNetwork(ctx)
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
