@@ -167,6 +167,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Accounts that add subscriptions in an epoch multiply their claims, so a relay that loses 0.8% loses pay](bugs/added-subscriptions-multiply-loss.md)
 - [Pages of relays by address omit or repeat a relay whose address changes](bugs/address-pages-skip-relay.md)
 - [Idle anonymous connections exclude funded callers from every node](bugs/anonymous-connections-exclude-admin.md)
+- [Anonymous queries can take every query slot of a funded key](bugs/anonymous-queries-take-funded-slots.md)
 - [A running relay loses pay if its positions change just after a ledger outage](bugs/assignment-after-ledger-outage-is-unpaid.md)
 - [An auditor that is short of CPU blames the relay for lateness](bugs/auditor-short-of-cpu.md)
 - [A subscriber that is stopped until its ticket expires loses its backlog](bugs/backlog-lost-with-connection.md)
@@ -305,6 +306,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A key change loses the batches in a slow reader's socket buffers](bugs/key-change-drops-batches-in-flight.md)
 - [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
 - [A key change loses the later runs in the backlog of a relay that has left](bugs/key-change-drops-later-run.md)
+- [A large page or a backup never completes on a slow link](bugs/large-responses-fail-on-slow-link.md)
 - [`case show` gives an epoch's whole downtime deduction to its last case](bugs/last-case-bears-all-downtime.md)
 - [Receipts claim more than the downtime in an outage's last epoch](bugs/last-epoch-of-outage-is-overclaimed.md)
 - [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
@@ -400,6 +402,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that learns of a publisher's next run too early never confirms again](bugs/raised-run-deadlocks-publisher.md)
 - [After a stream's rate rises, the sentinel stops sampling its dropper](bugs/rate-rise-stops-sentinel-samples.md)
 - [A relay with a read-only disk confirms runs that its run file denies](bugs/read-only-disk-keeps-run-file.md)
+- [A salvage without write access does not keep a node out](bugs/read-only-salvage-drops-lock.md)
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
 - [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)

@@ -13,7 +13,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
@@ -80,7 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		watchers:         newQuota(getWatcherLimits(config.Limits)),
 		anonymousUpdates: rate.NewLimiter(rate.Limit(config.Limits.AnonymousUpdatesPerSecond), 1+config.Limits.AnonymousUpdatesPerSecond/20),
 		scans:            newScanSlots(),
-		archiveQueries:   semaphore.NewWeighted(maxConcurrentArchiveQueries),
+		archiveQueries:   newArchiveSlots(),
 		downloads:        newQuota(getDownloadLimits()),
 	}
 	return serve(ctx, api)

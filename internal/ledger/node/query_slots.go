@@ -11,23 +11,36 @@ const (
 	// maxConcurrentScans bounds the cores, and the share of the state's lock, that one queue of lists and
 	// searches can take.
 	maxConcurrentScans = 2
-	// maxConcurrentArchiveQueries bounds memory: a settlement with its charges decodes to about 15 MB.
+	// maxConcurrentArchiveQueries bounds the memory of one queue: a settlement with its charges decodes to about 15 MB.
 	maxConcurrentArchiveQueries = 8
 )
 
-// scanSlots keeps a queue for trusted keys, because issuers, sentinels and publishers need lists to work.
-type scanSlots struct{ shared, trusted *semaphore.Weighted }
-
-func newScanSlots() scanSlots {
-	return scanSlots{shared: semaphore.NewWeighted(maxConcurrentScans), trusted: semaphore.NewWeighted(maxConcurrentScans)}
+// querySlots keeps a queue for funded keys, which anonymous callers cannot fill, and one for trusted keys, because
+// issuers, sentinels and publishers need lists to work.
+type querySlots struct {
+	kind                    string
+	shared, funded, trusted *semaphore.Weighted
 }
 
-func (s scanSlots) acquire(ctx context.Context, holder quotaHolder) (release func(), err error) {
-	slots := s.shared
-	if holder.class == trustedSigner {
-		slots = s.trusted
+func newQuerySlots(kind string, countPerQueue int64) querySlots {
+	return querySlots{
+		kind: kind, shared: semaphore.NewWeighted(countPerQueue), funded: semaphore.NewWeighted(countPerQueue), trusted: semaphore.NewWeighted(countPerQueue),
 	}
-	if err := acquireSlot(ctx, slots, "list and search"); err != nil {
+}
+
+func newScanSlots() querySlots { return newQuerySlots("list and search", maxConcurrentScans) }
+
+func newArchiveSlots() querySlots { return newQuerySlots("history", maxConcurrentArchiveQueries) }
+
+func (s querySlots) acquire(ctx context.Context, holder quotaHolder) (release func(), err error) {
+	slots := s.shared
+	switch holder.class {
+	case trustedSigner:
+		slots = s.trusted
+	case fundedSigner:
+		slots = s.funded
+	}
+	if err := acquireSlot(ctx, slots, s.kind); err != nil {
 		return nil, err
 	}
 	return func() { slots.Release(1) }, nil

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -33,8 +32,8 @@ type service struct {
 	submitter *submitter
 	metrics   *metrics
 
-	scans            scanSlots
-	archiveQueries   *semaphore.Weighted
+	scans            querySlots
+	archiveQueries   querySlots
 	downloads        *quota
 	watchers         *quota
 	anonymousUpdates *rate.Limiter

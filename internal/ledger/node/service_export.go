@@ -46,10 +46,11 @@ func (s *service) GetInclusionProof(ctx context.Context, request *apiv1.GetInclu
 	if err != nil {
 		return nil, err
 	}
-	if err := acquireSlot(ctx, s.archiveQueries, "history"); err != nil {
+	release, err := s.archiveQueries.acquire(ctx, s.identifyCaller(ctx))
+	if err != nil {
 		return nil, err
 	}
-	defer s.archiveQueries.Release(1)
+	defer release()
 	return s.ledger.GetHistory().ProveInclusion(request.RecordIndex, checkpoint)
 }
 

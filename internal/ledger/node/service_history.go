@@ -35,10 +35,11 @@ func queryArchive[Response any](ctx context.Context, s *service, query func(*arc
 	if err := s.waitForArchive(ctx); err != nil {
 		return nil, err
 	}
-	if err := acquireSlot(ctx, s.archiveQueries, "history"); err != nil {
+	release, err := s.archiveQueries.acquire(ctx, s.identifyCaller(ctx))
+	if err != nil {
 		return nil, err
 	}
-	defer s.archiveQueries.Release(1)
+	defer release()
 	return query(s.ledger.archive)
 }
 

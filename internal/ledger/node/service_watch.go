@@ -89,11 +89,12 @@ func (s *service) WatchEvents(ctx context.Context, request *apiv1.WatchEventsReq
 			return nil, newError(connect.CodeOutOfRange, "first_sequence is %d, but the ledger has %d events", nextSequence, eventCount)
 		}
 		for {
-			if err := acquireSlot(ctx, s.archiveQueries, "history"); err != nil {
+			release, err := s.archiveQueries.acquire(ctx, s.identifyCaller(ctx))
+			if err != nil {
 				return nil, err
 			}
 			batch, err := events.ReadEvents(nextSequence, request.IncludeCharges)
-			s.archiveQueries.Release(1)
+			release()
 			if err != nil {
 				return nil, err
 			}
