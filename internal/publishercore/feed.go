@@ -194,6 +194,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	}
 	if feed.followsRun {
 		feed.recordService(now)
+		s.skipEarlierRuns(feed)
 	}
 	if feed.followsRun && head > feed.acknowledged {
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
@@ -209,6 +210,23 @@ func (s *Stream) recordFork(feed *feed, forkEnd protocol.Sequence) {
 	forkEnd = min(forkEnd, s.election.publishedBeforeRun)
 	if wire.GetGeneration(forkEnd) >= s.election.claimed && (forkEnd > feed.acknowledged || feed.gapEnd > s.confirmation.confirmed) {
 		feed.discardedUntil = max(feed.discardedUntil, forkEnd)
+	}
+}
+
+// getRunStart returns the sequence number before the run that the relay follows, or 0. It acknowledges no earlier batch.
+func (f *feed) getRunStart() protocol.Sequence {
+	if !f.followsRun {
+		return 0
+	}
+	return f.generation.GetFirstSequence() - 1
+}
+
+// skipEarlierRuns passes the batches that the relay would discard. Its gap_end later requests the unconfirmed ones.
+func (s *Stream) skipEarlierRuns(feed *feed) {
+	if start := feed.getRunStart(); feed.sent < start {
+		if count := len(s.history.batches) - len(s.history.listAfter(start)); count > 0 {
+			feed.sent = max(feed.sent, s.history.batches[count-1].last)
+		}
 	}
 }
 
@@ -280,7 +298,7 @@ func (s *Stream) listGapBatches(feed *feed) []retainedBatch {
 }
 
 func (s *Stream) hasWindow(feed *feed) bool {
-	return s.history.getSizeAfter(max(feed.acknowledged, feed.resumedAfter))-s.history.getSizeAfter(feed.sent) < maxInFlightBytes
+	return s.history.getSizeAfter(max(feed.acknowledged, feed.resumedAfter, feed.getRunStart()))-s.history.getSizeAfter(feed.sent) < maxInFlightBytes
 }
 
 func (s *Stream) needsPing(feed *feed) bool {

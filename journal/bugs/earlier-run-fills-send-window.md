@@ -1,6 +1,6 @@
 # A publisher with over 1 MiB of an earlier run confirms nothing after its relays restart
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients under random faults, on real processes.
 
@@ -9,8 +9,11 @@ Status: open
 **Symptom.** A publisher started while three of five relays were down, published 2 MiB, and began its next run when they returned. All relays then restarted with intact disks.
 No later message was delivered or confirmed, and `publish` exited with 5, with 0 of 5 acknowledgements. With 0.5 MiB, or with the second release, it exits with 0.
 
-**Cause** (read). A restarted relay knows the later run from its run file, and has no head. The publisher replays its history, and the relay discards the earlier run's batches without acknowledging them.
+**Cause.** A restarted relay knows the later run from its run file, and has no head. The publisher replays its history, and the relay discards the earlier run's batches without acknowledging them.
 They fill the send window (`hasWindow`), so no frame of the later run leaves. Each new `Attach` repeats this, until those batches have left the history. A subscriber's proof of the later run has the same effect.
 A relay with a subscriber recovers if a peer still has a head.
 
-**Test.** test/reproductions/clients/earlier-run-fills-send-window.sh.
+**Fix.** The publisher skips the batches below the run that a relay follows, and they count toward no window. The relay's gap then requests the unconfirmed ones.
+Only exempting them from the window would replay up to 8 MiB without an acknowledgement, which a slow link would restart every 5 s.
+
+**Test.** `TestEarlierRunFillsNoSendWindowOfARelayThatHasLeftIt` in internal/publishercore.
