@@ -20,6 +20,9 @@ the fix for [move-during-partition-revives-run](move-during-partition-revives-ru
 
 The publisher, the other relays, the ledger and the subscribers have the same inputs in both, so a subscriber reports a gap in both or in neither. The gap is the lesser fault.
 
+An independent check, by reading, upheld the argument. A reset connection does not tell the histories apart, because a firewall can send one, and a later report
+would only move the false gap, because the three relays need never return.
+
 **Failed attempt.** Without the uncertain run, only the [exchange of proofs](outdated-route-confirms-second-run.md) would report the standby's run, and it needs one of
 the three to return. With that run removed, seven tests of internal/publishercore failed, among them `TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun`.
 

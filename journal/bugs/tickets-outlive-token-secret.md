@@ -10,7 +10,7 @@ ticket expires: with that token, at most after `ticket_lifetime`.
 **Cause.** A relay checks only the service key's signature. It cannot tell a subscriber that the issuer has refused from one that cannot
 reach it, whose stream must keep flowing. The grant also holds the payload keys of that time.
 
-**No fix is possible** while a subscription survives an outage of all issuers until its token or ticket ends, and streams flow during a partition.
+**Argument that no fix is possible** while a subscription survives an outage of all issuers until its token or ticket ends, and streams flow during a partition.
 Two histories show it. In both, a subscriber gets a grant for the token `t` of the old secret, and the sponsor then restarts its issuers with a new secret.
 Before that subscriber's next renewal, all issuers crash or are cut off from it. They may first have told the ledger, the relays and the publisher anything.
 
@@ -29,5 +29,8 @@ A period with `previous_token_secret` changes nothing: the customer can be cut o
 - Waiting until the issuers have run for a renewal period delays either option. It still ends a customer that is cut off from them, which a relay cannot tell from a forger that does not ask.
 
 Only the sponsor knows whether a leak is worth that loss. It says so by replacing the service key, which changes the tickets' signer and the payload keys. docs/sponsor.md says to replace both.
+
+An independent check, by reading, did not uphold the argument: in the second history the issuers refuse `t`, so that token has ended, and a ticket never outlasts
+its own token, whichever newer one its holder has. The first option then breaks no promise, costs no more than a new service key does, and has not been tried.
 
 **Tests.** In test/datapath, `TestTicketEndsWithItsTokenSecret` is the first history, as an expected failure. `TestCustomerSurvivesAnIssuerOutageAfterTheTokenSecretIsReplaced` is the second.
