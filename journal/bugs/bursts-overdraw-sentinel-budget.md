@@ -1,0 +1,28 @@
+# A dropper on a bursty stream makes the sentinel spend several times its budget, and stays
+
+Status: open
+
+**Found by** an independent test of the fix of [rate-rise-stops-sentinel-samples](rate-rise-stops-sentinel-samples.md), on real processes.
+
+**Promise.** Audit messages stay under 1% of the deliveries of any three epochs, and a relay that drops 10% is ejected within three epochs.
+
+**Symptom.** Eight relays carry about 370,000 deliveries in each epoch of 20 s. One relay's only stream has 16 subscribers, and 1,500 messages/s for 3 s in every 25 s.
+That relay omits a share of all its batches. The load does not fall, and nobody lies.
+
+| loss | build | audit messages in each run | ejected in three epochs |
+|---|---|---|---|
+| 12% | After that fix | 4.5%, 2.5%, 2.3%, 0.03% | 0 of 4 |
+| 12% | That fix reverted | 2.4%, 1.4% | 0 of 2 |
+| 12% | Second release | 3.1%, 2.3% | 0 of 2 |
+| 12%, the same messages at a constant rate | After that fix | 0.16% | 1 of 1 |
+| 50% | After that fix | 5.2%, 5.0%, 4.4%, 1.6%, 0.4% | 3 of 5 |
+| 50% | That fix reverted | 2.9%, 1.9%, 1.7% | 0 of 3 |
+| 50% | Second release | 5.8%, 5.3%, 3.8% | 3 of 3 |
+| None | After that fix | 0.05% | |
+
+Nearly all of the excess is deliveries to the sentinel's samples. The late ejection may be [confined-loss-escapes-samples](confined-loss-escapes-samples.md).
+
+**Cause** (read). A sample reserves its cost at the reported mean rate. A burst ends its window after `maxBatches` frames (internal/audit/sampler.go), however many messages each holds.
+`spendShare` (internal/audit/budget.go) forgives a debt beyond `maxCheckMessages`, on the assumption that the stream's unreported deliveries pay for it. With 16 subscribers they do not.
+
+**Test.** test/reproductions/core/bursts-overdraw-sentinel-budget.sh.
