@@ -123,7 +123,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [`ledger repair` cannot read past a damaged block of a backup](bugs/damaged-backup-stops-repair.md)
-- [Accounts with a higher limit that subscribe early in an epoch lower its claims, so a dropper keeps most of that epoch's pay](bugs/early-lowered-weight-pays-dropper.md)
 - [`relay earnings` omits the seat fees that a withdrawn relay receives](bugs/earnings-omit-fees-after-withdrawal.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
@@ -227,6 +226,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One pause of a relay slows its subscribers' later failover](bugs/earlier-pause-delays-failover.md)
 - [A publisher that started earlier stops its standby when a partition ends](bugs/earlier-publisher-supersedes-standby.md)
 - [A publisher with over 1 MiB of an earlier run confirms nothing after its relays restart](bugs/earlier-run-fills-send-window.md)
+- [Accounts with a higher limit that subscribe early in an epoch lower its claims, so a dropper keeps most of that epoch's pay](bugs/early-lowered-weight-pays-dropper.md)
 - [Stake could be withdrawn after little more than three epochs](bugs/early-withdrawal.md)
 - [`relay earnings` gave no reason when a stream's deposit was empty](bugs/earnings-hide-empty-deposit.md)
 - [`relay earnings` gives no reason for an epoch that ends in a relay's silence](bugs/earnings-omit-undecided-time.md)

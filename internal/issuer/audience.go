@@ -76,6 +76,8 @@ type claimedTime struct {
 	receiptCount uint8
 	// billedWeight is the lease's mean over the tickCount ticks of the epoch that counted it as billed, or 0.
 	billedWeight, tickCount float32
+	// firstTickAt is the time of the first of those ticks.
+	firstTickAt protocol.Timestamp
 }
 
 func (l *lease) openClaims(epoch protocol.Epoch) *claimedTime {

@@ -1,12 +1,14 @@
 package issuer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/weighting"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
 
 // weighBilledLeases lets a billed subscription count less when its account's limit for each subscription is under half
@@ -40,16 +42,33 @@ func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 	})
 }
 
-// recordBilledWeights keeps the weights that a tick of epoch has counted. Its receipts arrive when they may have changed.
-func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch) {
+// recordBilledWeights keeps the mean of the weights that the ticks of epoch have counted, because its receipts arrive when
+// they may have changed. It returns the revisions that give the ticks' counts those means too.
+func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch, now protocol.Timestamp) (revisions []withholding.WeightRevision) {
 	t.visitAudiences(func(a *audience) {
+		indexes := map[withholding.WeightRevision]int{}
 		for _, held := range a.leases {
-			if claimed := held.openClaims(epoch); held.billedWeight > 0 {
-				claimed.tickCount++
-				claimed.billedWeight += (float32(held.billedWeight) - claimed.billedWeight) / claimed.tickCount
+			claimed, weight := held.openClaims(epoch), float32(held.billedWeight)
+			if weight == 0 {
+				continue
 			}
+			claimed.tickCount, claimed.firstTickAt = claimed.tickCount+1, cmp.Or(claimed.firstTickAt, now)
+			change, route := (weight-claimed.billedWeight)/claimed.tickCount, a.countedRoute
+			if claimed.billedWeight += change; claimed.tickCount == 1 || change == 0 || held.isReleased || !held.isBilled() || len(route.GetRelays()) == 0 {
+				continue
+			}
+			key := withholding.WeightRevision{
+				Stream: protocol.StreamID(route.GetStreamId()), Relay: protocol.RelayID(route.GetRelays()[findGrantedPosition(route, held)].GetRelayId()),
+				Since: max(claimed.firstTickAt, held.primarySince),
+			}
+			if _, exists := indexes[key]; !exists {
+				indexes[key], revisions = len(revisions), append(revisions, key)
+			}
+			revisions[indexes[key]].EarlierCount += float64(change)
+			revisions[indexes[key]].CurrentCount += float64(claimed.billedWeight - weight)
 		}
 	})
+	return revisions
 }
 
 // visitAudiences holds the mutex during each call of visit, and releases it between them.

@@ -51,12 +51,13 @@ type loggedSender struct {
 }
 
 type loggedTick struct {
-	TimeMs       protocol.Timestamp       `json:"time_ms"`
-	LedgerTimeMs int64                    `json:"ledger_time_ms"`
-	LaunchTimeMs int64                    `json:"launch_time_ms"`
-	SealedRound  uint64                   `json:"sealed_round"`
-	Loads        []loggedLoad             `json:"loads"`
-	Changes      []withholding.LoadChange `json:"changes,omitempty"`
+	TimeMs       protocol.Timestamp           `json:"time_ms"`
+	LedgerTimeMs int64                        `json:"ledger_time_ms"`
+	LaunchTimeMs int64                        `json:"launch_time_ms"`
+	SealedRound  uint64                       `json:"sealed_round"`
+	Loads        []loggedLoad                 `json:"loads"`
+	Changes      []withholding.LoadChange     `json:"changes,omitempty"`
+	Revisions    []withholding.WeightRevision `json:"revisions,omitempty"`
 }
 
 type loggedLoad struct {
@@ -72,7 +73,7 @@ type loggedLoad struct {
 }
 
 func newLoggedTick(tick withholding.Tick, loads []withholding.StreamLoad) *loggedTick {
-	logged := &loggedTick{tick.Now, tick.Status.GetTimeMs(), tick.Status.GetLaunchTimeMs(), tick.Status.GetSealedRound(), make([]loggedLoad, len(loads)), tick.Changes}
+	logged := &loggedTick{tick.Now, tick.Status.GetTimeMs(), tick.Status.GetLaunchTimeMs(), tick.Status.GetSealedRound(), make([]loggedLoad, len(loads)), tick.Changes, tick.Revisions}
 	for index, load := range loads {
 		positions := make([][4]float64, len(load.Positions))
 		for index, position := range load.Positions {
@@ -96,7 +97,7 @@ func (t *loggedTick) decode() (withholding.Tick, []withholding.StreamLoad) {
 		}
 	}
 	status := &apiv1.NetworkStatus{TimeMs: t.LedgerTimeMs, LaunchTimeMs: t.LaunchTimeMs, SealedRound: t.SealedRound}
-	return withholding.Tick{Now: t.TimeMs, Status: status, Changes: t.Changes}, loads
+	return withholding.Tick{Now: t.TimeMs, Status: status, Changes: t.Changes, Revisions: t.Revisions}, loads
 }
 
 // claimFiles names the claim file, and holds one log for each epoch beside it. A failed write is only logged, because

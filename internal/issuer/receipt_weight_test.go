@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
@@ -125,4 +126,37 @@ func TestReplacedLeasesOfOneAccountShareItsWeight(t *testing.T) {
 		overlapWeight += math.Abs(change.BilledCount)
 	}
 	require.InDelta(t, 2, overlapWeight, 1e-9, "twice the median account's")
+}
+
+func TestChangedWeightsLeaveAnAudienceItsWholeClaim(t *testing.T) {
+	for _, weights := range [][2]float64{{1, 0.2}, {0.2, 1}} {
+		for _, changeTick := range []int{1, 10, traffic.TicksPerEpoch - 1} {
+			f := newClaimFixture(t)
+			requests := []leaseRequest{f.request}
+			for range 7 {
+				f.request = f.audiences.newRequest(1, 1e9)
+				f.request.keyedSlot, f.request.expiresAt = 0, 1<<50
+				f.renewLease()
+				requests = append(requests, f.request)
+			}
+			setWeights := func(weight float64) {
+				for _, held := range f.audiences.audiences[1].leases {
+					held.billedWeight = weight
+				}
+			}
+			setWeights(weights[0])
+			f.runTicks(traffic.TicksPerEpoch - 1 + changeTick)
+			setWeights(weights[1])
+			f.runTicks(traffic.TicksPerEpoch + 1 - changeTick)
+			for _, f.request = range requests {
+				receipt := f.newOutageReceipt(testEpochLength, 0)
+				receipt.LossMillionths = 10_000
+				require.NoError(t, f.submitReceipt(receipt))
+			}
+			f.crashIssuer()
+			f.runTicks(traffic.TicksPerEpoch)
+			lossMs := f.issuer.receipts.listBatches()[0].Claims[0].LossMs
+			require.InDelta(t, rules.WithholdingMultiplier*testEpochLength.Milliseconds()/100, lossMs, 1, "weights %v, change at tick %d", weights, changeTick)
+		}
+	}
 }

@@ -201,8 +201,8 @@ func (i *Issuer) advanceWithholding(routes *routeTable, now protocol.Timestamp) 
 		}
 		loads = append(loads, load)
 	}
-	i.audiences.recordBilledWeights(schedule.GetEpoch(now))
-	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status, Changes: changes}, routes.Routes, loads)
+	tick := withholding.Tick{Now: now, Status: routes.Status, Changes: changes, Revisions: i.audiences.recordBilledWeights(schedule.GetEpoch(now), now)}
+	i.receipts.recordTick(schedule.GetEpoch(now), tick, routes.Routes, loads)
 	if routes.Status.GetRulesVersion() >= 3 {
 		i.receipts.enableFailover(len(routes.getIssuerAddresses()))
 	}

@@ -73,6 +73,7 @@ func (t *Table) SealEpochs(last protocol.Epoch) {
 			}
 		}
 		record.peaks = record.measurePeaks(float64(t.epochLength.Milliseconds()))
+		record.revisePeaks(float64(t.epochLength.Milliseconds()))
 		record.streams = streams
 		clear(record.changes[:])
 	}

@@ -22,7 +22,8 @@ type Tick struct {
 	Now    protocol.Timestamp
 	Status *apiv1.NetworkStatus
 	// Changes lead from the previous tick's billed counts to this one's, oldest first.
-	Changes []LoadChange
+	Changes   []LoadChange
+	Revisions []WeightRevision
 }
 
 // LoadChange is the start of a billed subscription at Relay, or its end if BilledCount is negative.
@@ -70,8 +71,9 @@ type epochRecord struct {
 	// peakPay is the greatest pay per epoch that each relay's positions offered at once.
 	peakPay  map[protocol.RelayID]float64
 	receipts []storedReceipt
-	// changes holds each tick's Changes until the epoch is sealed.
-	changes [traffic.TicksPerEpoch][]LoadChange
+	// changes and revisions hold those of each tick until the epoch is sealed.
+	changes   [traffic.TicksPerEpoch][]LoadChange
+	revisions []storedRevision
 	// lastTickAt and lastTickSlot belong to the epoch's latest tick.
 	lastTickAt   protocol.Timestamp
 	lastTickSlot int
@@ -106,6 +108,11 @@ func (t *Table) getSchedule() protocol.EpochSchedule {
 	return protocol.EpochSchedule{LaunchTime: protocol.Timestamp(t.lastTick.Status.GetLaunchTimeMs()), Length: t.epochLength}
 }
 
+// getSlot returns the index of the tick interval of epoch that contains instant.
+func (t *Table) getSlot(epoch protocol.Epoch, instant protocol.Timestamp) int {
+	return int(instant.Sub(t.getSchedule().GetEnd(epoch-1)) * traffic.TicksPerEpoch / t.epochLength)
+}
+
 func (t *Table) openEpoch(epoch protocol.Epoch) *epochRecord {
 	if t.epochs[epoch] == nil {
 		t.epochs[epoch] = &epochRecord{streams: map[protocol.StreamID]*streamRecord{}, peakPay: map[protocol.RelayID]float64{}}
@@ -121,7 +128,7 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	var slot int
 	var previousStreams map[protocol.StreamID]*streamRecord
 	if epoch > 0 {
-		slot = int(tick.Now.Sub(t.getSchedule().GetEnd(epoch-1)) * traffic.TicksPerEpoch / t.epochLength)
+		slot = t.getSlot(epoch, tick.Now)
 	}
 	// A rate covers the last epoch length, and an issuer reads it every traffic.ReadTicks.
 	if previous := t.epochs[epoch-1]; previous != nil && slot <= traffic.ReadTicks {
@@ -132,6 +139,7 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	// The first tick's changes may precede the epoch. A sender that it misses is brief in this epoch, as a new one is in the last.
 	if record.lastTickAt != 0 && epoch > 0 {
 		record.changes[slot] = append(record.changes[slot], tick.Changes...)
+		t.recordRevisions(epoch, slot, tick.Revisions)
 	}
 	record.lastTickAt, record.lastTickSlot = tick.Now, slot
 	for load := range loads {

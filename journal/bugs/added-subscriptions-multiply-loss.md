@@ -15,6 +15,6 @@ weight of its epoch, and those add up to 2 + 4/3 + 12/9, or 2.3 times as much.
 
 **Fix.** A receipt has its lease's mean weight in the epoch. The weights times their durations then add up to the mean load, which cannot exceed the peak.
 
-**Cost.** Weights that fall early in an epoch lower its claims, so a dropper keeps more of that epoch's pay.
+**Cost.** Weights that fell early in an epoch [lowered its claims](early-lowered-weight-pays-dropper.md).
 
 **Test.** `TestReceiptHasTheWeightThatItsEpochCounted` in internal/issuer.

@@ -15,6 +15,6 @@ receipts the weight of the epoch's last tick, while `measurePeaks` divides by th
 
 **Fix.** A receipt has the mean weight that its epoch's ticks counted. The greatest weight [cost honest relays pay](added-subscriptions-multiply-loss.md).
 
-**Cost.** Weights that fall early in an epoch lower its claims, as an audience that leaves early does.
+**Cost.** Weights that fell early in an epoch [lowered its claims](early-lowered-weight-pays-dropper.md).
 
 **Test.** `TestReceiptHasTheWeightThatItsEpochCounted` in internal/issuer.
