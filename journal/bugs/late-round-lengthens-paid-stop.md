@@ -35,6 +35,6 @@ is itself cut off would then take an honest relay's pay.
 **Test.** `TestStopBeyondTheGraceIsUnpaidDespiteALateRound` in internal/ledger/state passes. `TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound` is an expected failure.
 `TestShortRunKeepsEveryPromise` logs a stop with an old disk, or near an epoch's end, that is within the check's limit without the delay.
 It also logs one carried share of a stopped relay, of up to a grace less an interval, if a ledger fault began with the stop. `served_time` reported that in five of ten runs.
-With `--seed 1 --scenario plain --networks 1 --episodes pause --faults 20`, `stopped_time` also reports stops of 18 s of which only 13 s are unpaid, and does not name this bug.
-In that record four relays were killed 0.5 s into a round of 4.8 s. An epoch ended 0.2 s before their return and paid each for 3.75 s, without which the check passes.
+With `--seed 1 --scenario plain --networks 1 --episodes pause --faults 20`, `stopped_time` also reports stops of 18 s of which only 13 s are unpaid.
+In that record four relays were killed 0.5 s into a round of 4.8 s. An epoch ended 0.2 s before their return and paid each for 3.75 s, without which the check passes. The short run logs that too.
 `TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn` is the expected failure for that share.

@@ -49,3 +49,48 @@ func TestLateRoundExplainsOneCarriedShareOfAStoppedRelay(t *testing.T) {
 		require.Equal(t, planted.isExplained, h.FindOpenBug("served_time") != "", name)
 	}
 }
+
+func TestMissedTakeoverExplainsOneGapBeforeASubscriptionsFirstRun(t *testing.T) {
+	for name, edit := range map[string]func(*Subscription){
+		"explained":        nil,
+		"later start":      func(s *Subscription) { s.SubscribedAt = 3 * time.Second },
+		"certain":          func(s *Subscription) { s.Gaps[0].IsUncertain = false },
+		"not from 0":       func(s *Subscription) { s.Gaps[0].After = 1 },
+		"in the first run": func(s *Subscription) { s.Gaps[0].Through = 50 },
+		"repeated":         func(s *Subscription) { s.Gaps = append(s.Gaps, s.Gaps[0]) },
+	} {
+		h := newValidHistory()
+		subscription := h.Subscriptions[1]
+		subscription.SubscribedAt, subscription.Gaps = 2*time.Second, []Gap{{At: time.Minute, DeliveryCount: 1, Through: 49, IsUncertain: true}}
+		if edit != nil {
+			edit(subscription)
+		}
+		require.NotEmpty(t, listViolations(h, checkGaps), name)
+		require.Equal(t, edit == nil, h.FindOpenBug("gaps") == "missed-takeover-gives-late-gap", name)
+	}
+}
+
+func TestLateRoundExplainsALongStopOnlyByItsCarriedShare(t *testing.T) {
+	// stopped_time expects 21 s of the stop of 25 s to be unpaid.
+	for name, planted := range map[string]struct {
+		unpaidMs, carriedMs   int64
+		hasFault, isExplained bool
+	}{
+		"carried share":   {1000, 2000, true, true},
+		"smaller share":   {1000, 1999, true, false},
+		"no ledger fault": {1000, 2000, false, false},
+	} {
+		h := newExcusedTimeHistory()
+		h.Final, h.RelayOutages = &FinalState{}, h.RelayOutages[:1]
+		if !planted.hasFault {
+			h.Faults = nil
+		}
+		settlements := h.ListSettlements()
+		for index, unpaidMs := range []int64{planted.unpaidMs, 10_000, 8000, 0} {
+			settlements[index].Payments[0].UnpaidMs = unpaidMs
+		}
+		settlements[1].Charges[0].CarriedServiceMs, settlements[1].Charges[0].RelayIds = planted.carriedMs, []uint32{1}
+		require.NotEmpty(t, listViolations(h, checkStoppedTime), name)
+		require.Equal(t, planted.isExplained, h.FindOpenBug("stopped_time") != "", name)
+	}
+}
