@@ -11,7 +11,7 @@ That relay omits a share of all its batches. The load does not fall, and nobody 
 
 | loss | build | audit messages in each run | ejected in three epochs |
 |---|---|---|---|
-| 12% | After that fix | 4.5%, 2.5%, 2.3%, 0.03% | 0 of 4 |
+| 12% | After that fix | 4.5%, 2.5%, 2.3%, 0.9%, 0.03% | 0 of 5 |
 | 12% | That fix reverted | 2.4%, 1.4% | 0 of 2 |
 | 12% | Second release | 3.1%, 2.3% | 0 of 2 |
 | 12%, the same messages at a constant rate | After that fix | 0.16% | 1 of 1 |
