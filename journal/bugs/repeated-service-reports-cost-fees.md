@@ -10,7 +10,12 @@ Status: open
 633, 637 and 0 in fees in three runs, and none without the resets. The second release paid 345.
 The relays' pay was correct in longer outages, also where the publisher had no balance.
 
-**Cause** (read). `submitChangedService` (publisher/service_report.go) sends every record again if any has changed. `collectRoutedService` converts each period to network
-time at every tick, so a period can differ by a millisecond. Since that fix a report can have more than 16 periods for a relay.
+**Cause.** Each stream has its own periods, because its acknowledgements differ by milliseconds from another's. The script makes about 16,000 (estimated), of 23 bytes each, and an
+epoch's free units hold 13,000.
+
+**Attempt.** [Sending each period once](service-reports-exceed-free-fees.md) left fees of 260 in one run.
+
+**Rejected on paper.** Any number of free units is exceeded by a longer outage. Merging periods pays a relay for its downtime. Dropping the shortest, or reporting only the time
+that all streams share, takes an honest relay's pay. So can waiting for the next epoch's units, which a publisher without a balance does.
 
 **Test.** test/reproductions/core/repeated-service-reports-cost-fees.sh shows it in some runs.
