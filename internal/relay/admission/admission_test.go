@@ -179,3 +179,24 @@ func TestStreamWhoseSubscriptionsWereAllShedKeepsItsRate(t *testing.T) {
 	require.Empty(t, capacity.ShedTraffic(map[protocol.StreamID]float64{1: 200}, 200))
 	require.True(t, capacity.ReserveBandwidth(primary))
 }
+
+func TestNewStreamTakesBandwidthBeforeTheNextMeasurement(t *testing.T) {
+	capacity, primary := admission.NewCapacity[int](), admission.Request{Stream: 1, Priority: admission.Primary}
+	require.Empty(t, capacity.ShedTraffic(map[protocol.StreamID]float64{1: 100}, 200))
+	for index := range 2 {
+		require.True(t, capacity.ReserveBandwidth(primary))
+		capacity.Admit(index, primary, 100)
+	}
+	require.False(t, capacity.ReserveBandwidth(primary))
+}
+
+func TestFirstSubscriptionOfAStreamDisplacesTrafficByItsPay(t *testing.T) {
+	for pay, isExpected := range map[uint64]bool{2: false, 3: true} {
+		capacity := admission.NewCapacity[int]()
+		for index := range 2 {
+			capacity.Admit(index, admission.Request{Stream: 2, Pay: 1, Priority: admission.Primary}, 100)
+		}
+		require.Empty(t, capacity.ShedTraffic(map[protocol.StreamID]float64{1: 200, 2: 100}, 200))
+		require.Equal(t, isExpected, capacity.ReserveBandwidth(admission.Request{Stream: 1, Pay: pay, Priority: admission.Primary}), "pay %d", pay)
+	}
+}
