@@ -36,4 +36,5 @@ reclaimable if that reader was slow. It now bounds the bytes that are not reclai
 An independent check found the pair less strict: it caught five of seven planted faults, and the old test all. Nothing required the eviction beside a reader that was never blocked.
 `TestOldBurstIsEvictedBesideAReaderThatKeepsUp` now does. The three tests caught all of nine planted faults. Only the new one caught these five: a backlog is recorded for any
 subscriber, for any live one, at the start of a feed, at a replayed batch, or at a live batch. The others were: every old batch is reclaimable, batches stay recent for the retention
-time, `MaxBytes` is ignored, and a feed's cursor is never published. The change's author planted these, so they are no independent check.
+time, `MaxBytes` is ignored, and a feed's cursor is never published. The change's author planted these. An independent check planted ten, of which they caught nine.
+They miss a backlog that is recorded only at a replay of over 16 KiB, which keeps reclaimable batches for longer.

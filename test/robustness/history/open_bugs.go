@@ -147,7 +147,8 @@ func (h *History) removeTakeoverGaps() {
 	}
 }
 
-// countTakeoversAtStart counts the runs, up to that of first, whose predecessor can have dated a batch after the subscription's start.
+// countTakeoversAtStart counts the runs, up to that of first, whose predecessor has no proven end and can have dated a batch
+// after the subscription's start.
 func (h *History) countTakeoversAtStart(subscription *Subscription, first *Delivery) (count int) {
 	const maxClockError = 2 * time.Second // A publisher's clock can lead by a round too.
 	startedAt := subscription.SubscribedAt
@@ -156,10 +157,16 @@ func (h *History) countTakeoversAtStart(subscription *Subscription, first *Deliv
 			startedAt = run.WriteTimes[first.Line]
 		}
 	}
+	wasFlushed := true
 	for _, run := range h.PublisherRuns {
-		if run.Stream == subscription.Stream && 0 < run.Run && run.Run <= first.Run && startedAt < h.getHandoverPeriod(run).End+h.getRoundLength()+maxClockError {
+		if run.Stream != subscription.Stream {
+			continue
+		}
+		isUnproven := run.Run > 0 && (!wasFlushed || !h.canProveEnd(run))
+		if isUnproven && run.Run <= first.Run && startedAt < h.getHandoverPeriod(run).End+h.getRoundLength()+maxClockError {
 			count++
 		}
+		wasFlushed = run.Flushed
 	}
 	return count
 }

@@ -94,3 +94,11 @@ func TestLateRoundExplainsALongStopOnlyByItsCarriedShare(t *testing.T) {
 		require.Equal(t, planted.isExplained, h.FindOpenBug("stopped_time") != "", name)
 	}
 }
+
+func TestMissedTakeoverExplainsNoGapAfterAProvenEnd(t *testing.T) {
+	h := newValidHistory()
+	h.PublisherRuns[0].Flushed, h.RelayOutages, h.Subscriptions[0].Gaps = true, nil, nil
+	h.Subscriptions[1].SubscribedAt, h.Subscriptions[1].Gaps = 2*time.Second, []Gap{{At: time.Minute, DeliveryCount: 1, Through: 49, IsUncertain: true}}
+	require.Len(t, listViolations(h, checkGaps), 1)
+	require.Empty(t, h.FindOpenBug("gaps"))
+}
