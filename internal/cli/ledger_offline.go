@@ -95,7 +95,11 @@ func (c *ledgerRepairCommand) Run(s *session) error {
 		return usageError{err}
 	}
 	defer source.Close()
-	repairCount, err := node.RepairDirectory(initial, c.DataDirectory, s.newLogger(), source)
+	size, err := source.Seek(0, io.SeekEnd)
+	if err != nil {
+		return usageError{err}
+	}
+	repairCount, err := node.RepairDirectory(initial, c.DataDirectory, s.newLogger(), io.NewSectionReader(source, 0, size))
 	if err != nil {
 		return fmt.Errorf("repair from %s: %w", c.File, err)
 	}

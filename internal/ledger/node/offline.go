@@ -3,11 +3,11 @@ package node
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -19,6 +19,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	replicastorage "github.com/streamjury/streamjury/internal/ledger/replica/storage"
@@ -79,10 +80,7 @@ func SalvageDirectory(
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return summary, err
 	}
-	lock, err := lockDirectory(vfs.Default, dataDirectory)
-	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
-		lock, err = acquireReadLock(filepath.Join(dataDirectory, lockFileName))
-	}
+	lock, err := lockForReading(vfs.Default, dataDirectory)
 	if err != nil {
 		return summary, err
 	}
@@ -110,6 +108,15 @@ func SalvageDirectory(
 		}
 		return ledger.Salvage(log, logger, backup)
 	})
+}
+
+// lockForReading is lockDirectory, or acquireReadLock if dataDirectory cannot be written. The lock may then be nil.
+func lockForReading(fileSystem vfs.FS, dataDirectory string) (io.Closer, error) {
+	lock, err := lockDirectory(fileSystem, dataDirectory)
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return acquireReadLock(filepath.Join(dataDirectory, lockFileName))
+	}
+	return lock, err
 }
 
 // checkDataDirectory returns an error unless dataDirectory holds a node's files, and they are not known to be a fork.
@@ -140,9 +147,15 @@ func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offline
 	return durable.SummarizeHistory(ledger.GetMachine()), err
 }
 
+// RepairSource is a file of known size, such as an *io.SectionReader.
+type RepairSource interface {
+	io.ReaderAt
+	Size() int64
+}
+
 // RepairDirectory rewrites the damaged records of a stopped node from source, a backup, an export or the history/records
 // file of another node. It returns the number of damaged parts.
-func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source io.ReaderAt) (repairCount uint64, err error) {
+func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source RepairSource) (repairCount uint64, err error) {
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return 0, err
 	}
@@ -156,8 +169,9 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)
 		}
+		frames := openFrames(initial, io.NewSectionReader(zeroingReader{source, logger}, 0, source.Size()), ledger.GetHistory())
 		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) {
-			return openFrames(initial, io.NewSectionReader(zeroingReader{source, logger}, 0, math.MaxInt64))
+			return io.NewSectionReader(frames, 0, frames.Size()), nil
 		})
 		if err != nil && holdsRecords {
 			return fmt.Errorf("%w; the directory needs no repair, because a start and 'ledger salvage' take these records from its snapshot", err)
@@ -191,22 +205,27 @@ func readSnapshotTree(initial *apiv1.Genesis, log *replicastorage.Store, logger 
 	return tree, holdsRecords, err
 }
 
-// openFrames returns a reader that is positioned at the first record of source.
-func openFrames(initial *apiv1.Genesis, source io.ReadSeeker) (io.Reader, error) {
-	if _, err := source.Seek(0, io.SeekStart); err != nil {
-		return nil, err
+// openFrames returns the part of source that starts at its first record. It does not verify that part.
+func openFrames(initial *apiv1.Genesis, source *io.SectionReader, store *historystore.Store) *io.SectionReader {
+	content := cmp.Or(replicastorage.OpenUnverifiedContent(source, genesis.GetNetworkID(initial)), source)
+	offset, err := readFramesOffset(initial, source)
+	if err != nil { // A records file has no header, and starts at 0 even if the store has no record to search for.
+		offset, _ = store.FindFirstFrame(io.NewSectionReader(content, 0, content.Size()))
 	}
-	if backup, err := replicastorage.NewSnapshotReader(source, genesis.GetNetworkID(initial)); err == nil {
-		frames := bufio.NewReader(backup)
-		_, err := machine.ReadSnapshot(initial, nil, frames)
-		return frames, err
+	return io.NewSectionReader(content, offset, content.Size()-offset)
+}
+
+// readFramesOffset returns the size of what precedes the first record in a backup's content or in an export.
+func readFramesOffset(initial *apiv1.Genesis, source *io.SectionReader) (int64, error) {
+	if backup, err := replicastorage.NewSnapshotReader(io.NewSectionReader(source, 0, source.Size()), genesis.GetNetworkID(initial)); err == nil {
+		unread := &io.LimitedReader{R: backup, N: source.Size()}
+		buffered := bufio.NewReader(unread)
+		_, err := machine.ReadSnapshot(initial, nil, buffered)
+		return source.Size() - unread.N - int64(buffered.Buffered()), err
 	}
-	if _, err := source.Seek(0, io.SeekStart); err != nil {
-		return nil, err
+	export := io.NewSectionReader(source, 0, source.Size())
+	if _, err := history.ReadExportHeader(export); err != nil {
+		return 0, err
 	}
-	if _, err := history.ReadExportHeader(source); err == nil {
-		return source, nil
-	}
-	_, err := source.Seek(0, io.SeekStart)
-	return source, err
+	return export.Seek(0, io.SeekCurrent)
 }

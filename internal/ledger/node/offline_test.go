@@ -13,9 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
 // readDirectory returns the content of every file below directory.
@@ -32,8 +35,10 @@ func readDirectory(t *testing.T, directory string) map[string]string {
 	return contents
 }
 
-// unreadableSource fails at every offset, so it has no end either.
+// unreadableSource fails at every offset.
 type unreadableSource struct{}
+
+func (unreadableSource) Size() int64 { return 1 << 20 }
 
 func (unreadableSource) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
 
@@ -128,6 +133,48 @@ func (r badFirstBlockReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, syscall.EIO
 	}
 	return r.content.ReadAt(buffer, offset)
+}
+
+// damagedSource fails with EIO in one block.
+type damagedSource struct {
+	*bytes.Reader
+	blockIndex int64
+}
+
+func (s damagedSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < (s.blockIndex+1)*historystore.DiskBlockBytes && offset+int64(len(buffer)) > s.blockIndex*historystore.DiskBlockBytes {
+		return 0, syscall.EIO
+	}
+	return s.Reader.ReadAt(buffer, offset)
+}
+
+func TestRepairReadsPastAnyBlockBeforeTheNeededRecords(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{EpochLength: time.Minute})
+	for range 60 { // The remembered requests extend the state beyond the first block.
+		l.Fund(l.account, 1)
+	}
+	for range 2 { // Each record spans chunks of a backup.
+		_, err := l.Client.Submit(l.NewContext(), l.AdminKey, client.NewBody(&apiv1.Transfer{RecipientKey: bytes.Repeat([]byte{1}, 300<<10)}))
+		require.Equal(t, transaction.Malformed, client.GetRejectionCode(err))
+	}
+	l.restoreBackup(l.takeBackup(), nil, 1) // The snapshot now covers those records.
+	l.requireBalance(60, 1)
+	var export bytes.Buffer
+	require.NoError(t, l.Client.Export(l.NewContext(), &export))
+	backup := l.takeBackup()
+	l.StopNode(1)
+	path := filepath.Join(l.GetDirectory(1), "history", "records")
+	for name, content := range map[string][]byte{"backup": backup, "export": export.Bytes()} {
+		for _, blockIndex := range []int64{0, 1, 2, 30, 64} {
+			require.NoError(t, os.Truncate(path, 400<<10))
+			source := damagedSource{bytes.NewReader(content), blockIndex}
+			repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), slog.New(slog.DiscardHandler), source)
+			require.NoError(t, err, "block %d of the %s", blockIndex, name)
+			require.Positive(t, repairCount)
+		}
+	}
+	l.StartNode(1)
+	requireValidExport(t, l.Cluster, 1)
 }
 
 func TestRepairReadsPastAnUnreadableBlockOfItsSource(t *testing.T) {

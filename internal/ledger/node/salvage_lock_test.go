@@ -1,0 +1,30 @@
+package node
+
+import (
+	"io"
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// failingLockFS cannot create a lock file.
+type failingLockFS struct {
+	vfs.FS
+	cause error
+}
+
+func (f failingLockFS) Lock(path string) (io.Closer, error) {
+	return nil, &fs.PathError{Op: "open", Path: path, Err: f.cause}
+}
+
+func TestSalvageNeedsNoSpaceForAMissingLockFile(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		_, err := lockForReading(failingLockFS{vfs.Default, cause}, t.TempDir())
+		require.NoError(t, err)
+	}
+	_, err := lockForReading(failingLockFS{vfs.Default, syscall.EAGAIN}, t.TempDir())
+	require.ErrorIs(t, err, syscall.EAGAIN)
+}
