@@ -1,6 +1,6 @@
 # `relay earnings` omits the seat fees that a withdrawn relay receives
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -12,4 +12,8 @@ Status: open
 **Cause** (read). For a withdrawn relay, `holdIncome` (internal/ledger/state) names the owner's balance as the destination, without the relay. `addCourtIncome`
 (internal/ledger/archive/earnings.go) then indexes the fee under relay 0. An owed fee can come at any time after the vote.
 
-**Test.** test/reproductions/core/earnings-omit-fees-after-withdrawal.sh.
+**Fix.** Under rules 3 such income is recorded as two movements in one entry: into the relay's held pay, and from there to the balance.
+
+**Limit.** A movement that rules 2 recorded names no relay, and stays out of `relay earnings`.
+
+**Test.** `TestSeatFeeAfterAWithdrawalNamesItsRelay` in internal/ledger/state. The reproduction now lists 48 of 48.

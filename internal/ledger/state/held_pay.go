@@ -25,7 +25,12 @@ func (s *State) payRelay(r *relay, amount uint64) {
 func (s *State) holdIncome(r *relay, kind apiv1.MovementKind, source *apiv1.Holding, amount uint64) *apiv1.Movement {
 	if r.Record.Status == statusWithdrawn {
 		s.creditAccount(r.Record.OwnerKey, amount)
-		return s.recordMovement(kind, amount, source, newBalanceHolding(r.Record.OwnerKey))
+		if !s.rules.attributesLateIncome {
+			return s.recordMovement(kind, amount, source, newBalanceHolding(r.Record.OwnerKey))
+		}
+		movement := s.recordMovement(kind, amount, source, newHeldPayHolding(r))
+		s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_PAY_RELEASE, amount, newHeldPayHolding(r), newBalanceHolding(r.Record.OwnerKey))
+		return movement
 	}
 	r.Record.HeldPay += amount
 	movement := s.recordMovement(kind, amount, source, newHeldPayHolding(r))

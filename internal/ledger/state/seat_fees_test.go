@@ -61,6 +61,39 @@ func TestSeatFeesArePaidOnceTheTreasuryFills(t *testing.T) {
 	})
 }
 
+func TestSeatFeeAfterAWithdrawalNamesItsRelay(t *testing.T) {
+	n := launchCourtNetwork(t)
+	require.Zero(t, n.reportPathFaults(n.flaggerID).RejectionCode)
+	n.runAudits(2 * epochLength)
+	var jurorID uint32
+	for _, event := range n.Events {
+		for _, panel := range event.GetCaseClosed().GetPanels() {
+			for _, vote := range panel.Votes {
+				if vote.JurorId != uint32(n.accusedID) && vote.JurorId != uint32(n.flaggerID) {
+					jurorID = vote.JurorId
+				}
+			}
+		}
+	}
+	n.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: jurorID})
+	n.AdvanceEpochs(8)
+	n.MustSubmit(owner, &apiv1.WithdrawStake{RelayId: jurorID})
+	firstIndex := len(n.Events)
+	n.slashAccused()
+	var fees, released uint64
+	for _, event := range n.Events[firstIndex:] {
+		for _, movement := range event.GetMoneyMoved().GetMovements() {
+			if movement.Kind == apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE && movement.Destination.RelayId == jurorID {
+				fees += movement.Amount
+			} else if movement.Kind == apiv1.MovementKind_MOVEMENT_KIND_PAY_RELEASE && movement.Source.RelayId == jurorID {
+				released += movement.Amount
+			}
+		}
+	}
+	require.Positive(t, fees)
+	require.Equal(t, fees, released)
+}
+
 func TestInterruptedCasePaysItsSeatsWithItsSuccessor(t *testing.T) {
 	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 		n.interruptScreening()

@@ -100,6 +100,8 @@ type ruleSet struct {
 	skipsCatchUpRounds bool
 	// recordsStoppedPublishers lets a service key report that the publisher of an expired rate has stopped.
 	recordsStoppedPublishers bool
+	// attributesLateIncome passes a withdrawn relay's income through its held pay, so that the movements name the relay.
+	attributesLateIncome bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -176,6 +178,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.needsFirstKeepalive = true
 		rules.skipsCatchUpRounds = true
 		rules.recordsStoppedPublishers = true
+		rules.attributesLateIncome = true
 		return rules
 	}
 	return nil
