@@ -122,8 +122,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [`ledger repair` cannot read past a damaged block of a backup](bugs/damaged-backup-stops-repair.md)
-- [`relay earnings` omits the seat fees that a withdrawn relay receives](bugs/earnings-omit-fees-after-withdrawal.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -205,6 +203,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Importing the names that `stream list --csv` printed funds streams twice](bugs/csv-round-trip-funds-twice.md)
 - [A currency before a number hides a misspelled title from an import](bugs/currency-hides-misspelled-title.md)
 - [A relay that missed a run makes `--latest` start with an outdated message](bugs/cut-off-relay-gives-outdated-latest.md)
+- [`ledger repair` cannot read past a damaged block of a backup](bugs/damaged-backup-stops-repair.md)
 - [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
 - [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
 - [An unvisited dashboard never learns a change of members](bugs/dashboard-misses-members.md)
@@ -229,12 +228,15 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Accounts with a higher limit that subscribe early in an epoch lower its claims, so a dropper keeps most of that epoch's pay](bugs/early-lowered-weight-pays-dropper.md)
 - [Stake could be withdrawn after little more than three epochs](bugs/early-withdrawal.md)
 - [`relay earnings` gave no reason when a stream's deposit was empty](bugs/earnings-hide-empty-deposit.md)
+- [`relay earnings --owner` ignores `--relay-id`](bugs/earnings-ignore-relay-id.md)
+- [`relay earnings` omits the seat fees that a withdrawn relay receives](bugs/earnings-omit-fees-after-withdrawal.md)
 - [`relay earnings` gives no reason for an epoch that ends in a relay's silence](bugs/earnings-omit-undecided-time.md)
 - [`subscribe` renews with no token while its token file is rewritten](bugs/emptied-token-file-replaces-token.md)
 - [An issuer without `token_audience` admits a token for another audience](bugs/empty-audience-accepted.md)
 - [An empty path setting means the working directory](bugs/empty-path-selects-working-directory.md)
 - [A payment that is repeated with an empty `--request-key` is applied twice](bugs/empty-request-key-pays-twice.md)
 - [An epoch's end makes the rest of a late round unobserved](bugs/epoch-end-makes-late-round-unobserved.md)
+- [`epoch wait` returns at once for the largest count](bugs/epoch-wait-count-overflows.md)
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
 - [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
 - [After a long time without their issuer, subscribers burn the pay of a relay that loses 0.5%](bugs/expired-leases-burn-allowed-loss.md)
@@ -273,6 +275,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays retain only 8 MiB of a stream, whatever `history_mib` is](bugs/history-capped-below-documented-size.md)
 - [A relay whose streams are all idle stays paid while it serves nobody](bugs/idle-relay-is-never-accused.md)
 - [A relay that leaves an idle stream just after a ledger outage loses the outage's last part](bugs/idle-stream-loses-outage-pay.md)
+- [`stream import` funds a second stream when a name's space becomes a no-break space](bugs/import-duplicates-name-with-no-break-space.md)
 - [`stream import` funds a second stream when an existing name ends with a space](bugs/import-duplicates-padded-name.md)
 - [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
 - [Under rules 1, a declared rate passes the dry run and stops the import part-way](bugs/import-misses-rules-1-column.md)
@@ -470,6 +473,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A clean restart of the publisher just after a relay's restart reports a possible gap](bugs/run-end-from-peer-leaves-no-witness.md)
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
+- [`ledger salvage` fails on a full disk if the lock file is missing](bugs/salvage-needs-space-for-lock-file.md)
 - [`ledger salvage` fails on a full disk, and modifies the only copy](bugs/salvage-needs-writable-disk.md)
 - [`ledger salvage` fails on a write-protected directory](bugs/salvage-needs-write-permission.md)
 - [A subscriber gets the same possible gap several times](bugs/same-gap-reported-twice.md)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"math"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -70,6 +71,9 @@ func (c *epochWaitCommand) Run(s *session) error {
 	network, err := s.getNetwork()
 	if err != nil {
 		return err
+	}
+	if limit := math.MaxUint64 - network.Status.SettledEpoch; c.Count > limit {
+		return newUsageError("--count is %d, limit is %d", c.Count, limit)
 	}
 	settledEpoch, err := s.waitForSettlement(network.Status.SettledEpoch + c.Count)
 	if err != nil {

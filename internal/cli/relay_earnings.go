@@ -21,6 +21,9 @@ type relayEarningsCommand struct {
 }
 
 func (c *relayEarningsCommand) Run(s *session) error {
+	if c.Owner != (identity.PublicKey{}) && c.RelayID != 0 {
+		return newUsageError("--owner lists every relay of an owner, and --relay-id only one: pass only one of them")
+	}
 	if network, err := s.getNetwork(); err != nil {
 		return err
 	} else if network.Status.GetRulesVersion() == 0 {

@@ -207,7 +207,7 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	openNamesByCell := map[string]string{}
 	for name, stream := range existing {
 		if isStreamOpen(stream) {
-			openNamesByCell[streamlist.NormalizeName(strings.TrimSpace(name))] = name
+			openNamesByCell[foldSpaces(streamlist.NormalizeName(strings.TrimSpace(name)))] = name
 		}
 	}
 	plan, nameIndex := new(importPlan), newStreamNameIndex(existing)
@@ -223,8 +223,8 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 				return nil, newUsageError("the row for the new stream %q may mean the open stream %q: write that name as %q, or use `stream create`",
 					order.Settings.Name, printed, output.EscapeFormulas(printed))
 			}
-			if openName, exists := openNamesByCell[order.Settings.Name]; exists {
-				return nil, newUsageError("the row for the new stream %+q may mean the open stream %+q, which no row can name: use `stream create`", order.Settings.Name, openName)
+			if openName, exists := openNamesByCell[foldSpaces(order.Settings.Name)]; exists {
+				return nil, newUsageError("the row for the new stream %+q may mean the open stream %+q: copy that name, or use `stream create` for either", order.Settings.Name, openName)
 			}
 			stream = nil
 			plan.createdCount++

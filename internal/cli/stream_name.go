@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"unicode"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -15,6 +17,16 @@ import (
 // only normalized names, but the API accepts any Unicode form.
 func listNameCandidates(name string) []string {
 	return slices.Compact([]string{name, streamlist.NormalizeName(name)})
+}
+
+// foldSpaces replaces each Unicode space in name, such as the no-break space that editors insert, with U+0020.
+func foldSpaces(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsSpace(character) {
+			return ' '
+		}
+		return character
+	}, name)
 }
 
 // resolveStreamName returns the stream name that name selects in every command. hasStream must count the sponsor's closed

@@ -30,6 +30,21 @@ func TestPaddedOrDecomposedNameIsNotFundedTwice(t *testing.T) {
 	f.mustRun("stream", "close", "scores ", "Zu\u0308rich")
 }
 
+func TestImportFundsNoSecondStreamForAnotherKindOfSpace(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	runImport := func(name string) result {
+		return f.run("stream", "import", f.writeFile("streams.csv", "name,pay_per_epoch,funding\n"+name+",5,1000\n"))
+	}
+	for name, similarName := range map[string]string{"live scores": "live\u00a0scores", "late\u202fnews": "late news"} {
+		require.Zero(t, runImport(name).exitCode)
+		outcome := runImport(similarName)
+		require.Equal(t, 2, outcome.exitCode, similarName)
+		require.Contains(t, outcome.error, "may mean the open stream")
+		require.Zero(t, runImport(name).exitCode)
+	}
+}
+
 func TestNameSelectsTheSameStreamAfterItsClosure(t *testing.T) {
 	t.Parallel()
 	const decomposed, composed = "cafe\u0301", "caf\u00e9"
