@@ -143,6 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
+- [A command that timed out undoes a later one](bugs/timed-out-command-undoes-later-one.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)

@@ -1,0 +1,19 @@
+# A command that timed out undoes a later one
+
+Status: open
+
+**Found by** an independent test of the promises, under random load and faults.
+
+**Promise.** After exit code 5 or 130, every command but `publish` and those that move money is safe to repeat (docs/errors.md).
+
+**Symptom.** One ledger node cannot reach its peers for a few seconds. `relay maintenance start` exits with 5, its repeat succeeds, and so does
+`relay maintenance end`. When the partition ends, the first attempt is applied too, and the relay returns to maintenance. In the random run it stayed
+unpaid for 13 epochs, until its next `maintenance end`. The script showed it in three runs of three.
+
+**Cause.** The cut-off node had accepted the first attempt, which reached the leader after the partition. The repeat has another request ID, and the
+first is valid for two minutes (`Client.Sign`), however early its command ends. The documents say that it "may or may not be applied", but not that this
+can follow later commands. By reading, `stream update` and `relay update` can be undone in the same way, and an interruption acts like the timeout.
+
+**Limit.** The command must end before it fails over, which takes 3 s. With the default `--timeout` it sent the same request ID to another node, and nothing was undone.
+
+**Test.** `test/reproductions/run clients/timed-out-command-undoes-later-one`.
