@@ -11,9 +11,15 @@ Status: open
 unpaid for 13 epochs, until its next `maintenance end`. The script showed it in three runs of three.
 
 **Cause.** The cut-off node had accepted the first attempt, which reached the leader after the partition. The repeat has another request ID, and the
-first is valid for two minutes (`Client.Sign`), however early its command ends. The documents say that it "may or may not be applied", but not that this
+first is valid for two minutes (`Client.Sign`), however early its command ends. The documents did not say that it
 can follow later commands. By reading, `stream update` and `relay update` can be undone in the same way, and an interruption acts like the timeout.
 
 **Limit.** The command must end before it fails over, which takes 3 s. With the default `--timeout` it sent the same request ID to another node, and nothing was undone.
+
+**Rejected options** (read, none built). An expiry at the end of `--timeout` rejects every command of a host whose clock is behind by more, and does not cover an interruption.
+A node could drop a queued proposal whose caller has left, but not one that is already on its way to the leader. A complete fix needs a precondition in each such
+transaction, such as the version of the record that it changes.
+
+**Workaround.** After exit code 5 or 130, wait two minutes before a command that reverses that one, or check the result again then.
 
 **Test.** `test/reproductions/run clients/timed-out-command-undoes-later-one`.
