@@ -386,6 +386,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [Pages stay with an issuer that is cut off from the ledger, so their receipts expire](bugs/pages-stay-with-issuer-without-ledger.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
+- [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice](bugs/partly-expired-leases-double-loss.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)

@@ -84,3 +84,23 @@ func TestSentinelTakesItsPartOfTheUnusedPanelMessagesOnce(t *testing.T) {
 		require.InDelta(t, 100, getAvailable(unusedMessages), 1e-6)
 	}
 }
+
+func TestSentinelLosesTheBudgetOfUnconfirmedDeliveriesOnlyInASharedOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSharedOutage      bool
+		confirmedDeliveries uint64
+		expectedDeduction   float64
+	}{
+		"partition":                  {true, 900_000, 885},
+		"every delivery confirmed":   {true, 1e6, 0},
+		"publisher without a ledger": {false, 0, 0},
+	} {
+		sentinel := NewSentinel(newTestConfig(), 1)
+		network := NetworkUpdated{
+			Status: &apiv1.NetworkStatus{DeliveriesPerEpoch: 1e6, SharedOutage: test.isSharedOutage}, WatchedDeliveries: 1e6, ConfirmedDeliveries: test.confirmedDeliveries,
+		}
+		sentinel.Step(scriptStart, network)
+		sentinel.Step(scriptStart.Add(testEpochLength), network)
+		require.InDelta(t, test.expectedDeduction, (1-sentinel.budget.fill)*sentinel.budget.capacity.messages, 1e-6, name)
+	}
+}

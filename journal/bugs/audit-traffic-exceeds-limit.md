@@ -26,11 +26,9 @@ conviction. As the remaining load approaches 0, the samples that are open at the
 Two other causes are fixed: [long samples](long-samples-empty-the-budget.md), and [failed ones](silent-relays-exhaust-sentinel.md) that overdrew the sentinel's
 budget at a steady load. Billed liars were not tried again.
 
-**Also seen.** On real processes, at load averages of 250 to 500 on 32 cores, `honest-partitions` reached 2.6% before the second of those fixes, and 1.5% and 1.8%
-after it. Samples were most of it in the run that we inspected. That was not traced.
-
-**In partitions.** At f9f5bf43, `honest-partitions` alone on one machine reached 1.21% and broke no other promise. Beside two other runs it reached 1.13%, with 1,627 flags.
-The cause was not traced, and only that scenario shows it.
+**In partitions.** A partition is a fall in load that nobody reports, and [the sentinel now allows for it](partition-keeps-audit-budget.md). On real processes
+`honest-partitions` still exceeds the limit on an overloaded machine, with 2.4% and 2.5% at load averages of 200 to 590 on 32 cores. In both runs the standby sentinel began to audit beside the
+active one, with a full budget of its own, and spent 15,000 and 24,000 messages. The sockets also carried up to a third more than the samples counted.
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -187,7 +187,7 @@ func (p *Plan) ListSubscribers(processIndex int) iter.Seq[workload.Subscriber] {
 
 // GetSubscriberSite returns the site of a subscriber.
 func (p *Plan) GetSubscriberSite(subscriberIndex int) int {
-	return p.selectSite(p.seed.DeriveNamed("subscriber_site").Derive(subscriberIndex).GetUniform())
+	return p.Scenario.Network.SelectSite(p.seed.DeriveNamed("subscriber_site").Derive(subscriberIndex).GetUniform())
 }
 
 // GetClockOffset returns the skew of process's clock.

@@ -26,7 +26,7 @@ func (p *Plan) assignProcesses() {
 	addProcesses(RoleLedger, p.Scenario.Run.LedgerReplicas, ledgerMachines, func(index int) int { return p.Scenario.Network.LedgerSites[index] })
 
 	// The golden-ratio sequence follows site_shares closely in every prefix, so joiners keep the shares too.
-	addProcesses(RoleRelay, len(p.Pool.Relays), workers, func(index int) int { return p.selectSite(math.Mod(float64(index)*math.Phi, 1)) })
+	addProcesses(RoleRelay, len(p.Pool.Relays), workers, func(index int) int { return p.Scenario.Network.SelectSite(math.Mod(float64(index)*math.Phi, 1)) })
 
 	subscriptionCount := p.Audience.CountSubscriptions()
 	sponsorMachines := findMachines(p.Hosts, DutySponsor)
@@ -41,7 +41,7 @@ func (p *Plan) assignProcesses() {
 		sponsorCount = roundUpToMultiple(sponsorCount, sponsorNodesPerSiteSet)
 	}
 	addProcesses(RoleSponsor, sponsorCount, sponsorMachines, func(index int) int {
-		return p.selectSite((float64(index) + 0.5) / float64(sponsorCount))
+		return p.Scenario.Network.SelectSite((float64(index) + 0.5) / float64(sponsorCount))
 	})
 
 	// With a multiple of sponsorCount publishers, each stream's publisher shares a site with its issuer.
@@ -54,17 +54,6 @@ func (p *Plan) assignProcesses() {
 
 	subscriberProcessCount := roundUpToMultiple(divideRoundingUp(subscriptionCount, subscriptionsPerProcess), len(workers))
 	addProcesses(RoleSubscriber, min(subscriberProcessCount, p.Audience.CountSubscribers()), workers, func(int) int { return 0 })
-}
-
-// selectSite maps a value in [0, 1) to a site in proportion to site_shares.
-func (p *Plan) selectSite(value float64) (site int) {
-	for index, share := range p.Scenario.Network.SiteShares {
-		if share > 0 && value >= 0 {
-			site = index
-		}
-		value -= share
-	}
-	return site
 }
 
 func (p *Plan) assignAddresses() error {

@@ -138,7 +138,7 @@ func (w *world) startTrafficReports() {
 			reported := &w.streams[index]
 			oldestCount := &reported.countsByTick[tick%traffic.TicksPerEpoch]
 			rate := (reported.messageCount - *oldestCount) * traffic.TicksPerEpoch / uint64(min(tick, traffic.TicksPerEpoch))
-			if *oldestCount = reported.messageCount; traffic.IsReportDue(tick, reported.reportedRate, rate) {
+			if *oldestCount = reported.messageCount; traffic.IsReportDue(tick, reported.reportedRate, rate) && !w.isPublisherInMinority(reported) {
 				reported.reportedRate, due = rate, append(due, reported)
 			}
 		}
@@ -206,18 +206,20 @@ func (w *world) drawLossGap() float64 { return w.random.ExpFloat64() / w.scenari
 // publishFrame delivers a batch, or a heartbeat if messageCount is 0. Of the deliveries of relays without a policy it
 // simulates only the lost ones.
 func (w *world) publishFrame(published *stream, messageCount int) {
+	if messageCount > 0 && w.now >= 0 {
+		second, receiverCount := &w.result.Seconds[w.now/time.Second], w.countReceivers(published)
+		second.Deliveries += receiverCount * float64(messageCount)
+		second.DeliveryBytes += receiverCount * published.getBatchSize(messageCount)
+	}
+	if published.messageCount += uint64(messageCount); w.isPublisherInMinority(published) {
+		return
+	}
 	header := &published.latest
 	header.BatchNumber += uint32(min(1, header.MessageCount))
 	header.Previous, header.FirstSequence = header.GetHead(), header.GetNextSequence()
 	header.Type, header.MessageCount, header.PublishedAtMicros = wire.TypeHeartbeat, messageCount, int64(launchTime)*1000+w.now.Microseconds()
 	if messageCount > 0 {
 		header.Type = wire.TypeBatch
-		published.messageCount += uint64(messageCount)
-		if w.now >= 0 {
-			second := &w.result.Seconds[w.now/time.Second]
-			second.Deliveries += published.subscriberCount * float64(messageCount)
-			second.DeliveryBytes += published.subscriberCount * published.getBatchSize(messageCount)
-		}
 		for w.batchesUntilLoss -= published.subscriberCount; w.batchesUntilLoss < 0; w.batchesUntilLoss += w.drawLossGap() {
 			w.loseBatch(w.drawPosition(published))
 		}

@@ -30,6 +30,8 @@ type Config struct {
 	MeasuresJurorError bool
 	// EndsAtLastEjection ends the run once every dropper is ejected. Up to then it is the same run.
 	EndsAtLastEjection bool
+	// ModelsPartitions accepts partition events. Their model covers audit traffic and verdicts on the majority side, but not pay.
+	ModelsPartitions bool
 }
 
 type world struct {
@@ -67,11 +69,13 @@ type world struct {
 	sentinels []*auditor
 	// batchesUntilLoss counts down to the next batch that a relay without a policy loses for one subscriber.
 	batchesUntilLoss float64
+	// partition is the zero value while there is none.
+	partition partition
 }
 
 // Run runs config to its end, or until ctx ends.
 func Run(ctx context.Context, config Config) (*Result, error) {
-	if err := checkScenario(config.Scenario); err != nil {
+	if err := checkScenario(config.Scenario, config.ModelsPartitions); err != nil {
 		return nil, err
 	}
 	seed := workload.Seed(config.Seed).DeriveNamed("world")
@@ -88,6 +92,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	w.startRelays()
+	w.schedulePartitions()
 	w.startCartel()
 	w.reportAudiences()
 	w.startAuditors()
@@ -118,9 +123,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 // checkScenario rejects what the model cannot apply.
-func checkScenario(config *scenario.Scenario) error {
+func checkScenario(config *scenario.Scenario, modelsPartitions bool) error {
 	for index, event := range config.Events {
-		if event.Kind != scenario.EventRateChange {
+		if event.Kind != scenario.EventRateChange && (event.Kind != scenario.EventPartition || !modelsPartitions) {
 			return fmt.Errorf("event[%d].kind is %q; virtual time applies only %q", index, event.Kind, scenario.EventRateChange)
 		}
 	}
