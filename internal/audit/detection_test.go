@@ -321,3 +321,16 @@ func TestRepeatersLeaveHalfOfTheForwardingBudget(t *testing.T) {
 	require.Greater(t, forwardedCount, liarCount)
 	require.InDelta(t, repeaterFill, peer.forwarding.fill, 0.01)
 }
+
+func TestBallotOnARecordListsTheSamplesOfItsObservedLoss(t *testing.T) {
+	observationCount := 0
+	for seed := range 200 {
+		// Some samples of this stream end over T/120 after the juror has read its target.
+		positions := []modelPosition{{stream: modelStream{frameInterval: time.Second}, relay: modelRelay{skipRate: 0.5}, subscriberCount: 40}}
+		if ballot := runRecordSeat(newAuditModel(positions, seed), rules.RecordSeatMessages); ballot.GetObservedLoss() {
+			observationCount++
+			require.Positive(t, ballot.GetSamples().GetMissCount(), "seed %d", seed)
+		}
+	}
+	require.Positive(t, observationCount)
+}

@@ -16,7 +16,10 @@ type recordCheck struct {
 }
 
 func (c *recordCheck) addSample(sample *Sample) {
-	c.sampleCount, c.frameCount, c.skipCount = c.sampleCount+1, c.frameCount+sample.delivered.frames, c.skipCount+sample.skipCount
+	c.sampleCount, c.frameCount = c.sampleCount+1, c.frameCount+sample.delivered.frames
+	if sample.getLoss(classRelay) > 0 { // The ballot lists no other sample as a miss.
+		c.skipCount += sample.skipCount
+	}
 }
 
 // confirmRecord votes a sentinel's charge once the juror has sampled the accused. The samples decide only whether the
