@@ -10,27 +10,26 @@ ticket expires: with that token, at most after `ticket_lifetime`.
 **Cause.** A relay checks only the service key's signature. It cannot tell a subscriber that the issuer has refused from one that cannot
 reach it, whose stream must keep flowing. The grant also holds the payload keys of that time.
 
-**Argument that no fix is possible** while a subscription survives an outage of all issuers until its token or ticket ends, and streams flow during a partition.
-Two histories show it. In both, a subscriber gets a grant for the token `t` of the old secret, and the sponsor then restarts its issuers with a new secret.
-Before that subscriber's next renewal, all issuers crash or are cut off from it. They may first have told the ledger, the relays and the publisher anything.
+**Wrong guess: that no fix is possible.** A forger and a customer that reaches no issuer hold identical tickets, so whatever ends one subscription ends the other. An independent check did not
+uphold that as a conflict of promises: the issuers refuse the customer's old token too, and a ticket never outlasts its own token.
 
-1. A forger has made `t`. Its access must end.
-2. The login system has made `t` for a customer, and has since given it a valid token of the new secret. Its token and ticket have not ended, so its stream must flow.
+**Failed attempt.** The upper half of each slot was a keyed hash, whose key came from the secret that admitted the ticket. An issuer that started without a secret which it had used published
+that key in a new transaction of rules 3, and relays closed the marked tickets. A secret that returned got a new key. On real processes, with 20 customers:
 
-HS256 is deterministic and the forger chooses the claims, so `t` has the same bytes in both. The operator does the same in both. The only difference is the
-customer's new token, which no issuer sees. Checking it takes the new secret, with which a relay or publisher could admit anyone and burn any relay's pay.
-The customer need not even hold it yet, because a client asks for a token only when it renews. So whatever ends the first subscription ends the second.
+| The issuer restarts with | Today | With the attempt |
+|---|---|---|
+| A new secret, whose tokens the customers hold | The forger reads on | The forger stops within 6 s; all customers read on, and no pay is withheld |
+| The same, while subscribers cannot reach it | All read on | The forger and all customers stop |
+| A wrong secret by mistake, as one of two issuers | All read on | All read on |
+| A wrong secret by mistake, as the only issuer | All read on | All customers stop |
 
-A period with `previous_token_secret` changes nothing: the customer can be cut off throughout, and the leak can be found during it.
+It was undone for three reasons:
+- A mistake in one setting stops every running subscription, where today it refuses only new ones. Any fix has that cost, because the issuer cannot tell the mistake from a replacement.
+- (Read.) The published key shows a relay which subscriber keys are not auditors', and a subscriber keeps its key when it renews. A dropper could then fail those without a risk of being sampled.
+- (Read.) The forger keeps the payload keys of its grant, so with a colluding relay it reads on, and the service key must be replaced anyway.
 
-**Options that give up that promise.**
-- The issuer hides a keyed mark of the admitting secret in each slot, and publishes the mark's key on the ledger when the secret is retired. Relays then close both subscriptions.
-- Relays refuse every ticket from before the replacement, or reserve tickets only. That also ends customers of the other secret, or of `token_jwks_url`.
-- Waiting until the issuers have run for a renewal period delays either option. It still ends a customer that is cut off from them, which a relay cannot tell from a forger that does not ask.
+Ending only the reserve tickets would need no hidden mark, since auditors use none. It was not built: the first and the third reason remain, and a short ticket still lasts up to three epochs.
 
-Only the sponsor knows whether a leak is worth that loss. It says so by replacing the service key, which changes the tickets' signer and the payload keys. docs/sponsor.md says to replace both.
+An issuer cannot replace the service key, which changes both the tickets' signer and the payload keys, because that takes the sponsor key. docs/sponsor.md therefore says to replace both.
 
-An independent check, by reading, did not uphold the argument: in the second history the issuers refuse `t`, so that token has ended, and a ticket never outlasts
-its own token, whichever newer one its holder has. The first option then breaks no promise, costs no more than a new service key does, and has not been tried.
-
-**Tests.** In test/datapath, `TestTicketEndsWithItsTokenSecret` is the first history, as an expected failure. `TestCustomerSurvivesAnIssuerOutageAfterTheTokenSecretIsReplaced` is the second.
+**Tests.** In test/datapath, `TestTicketEndsWithItsTokenSecret` is an expected failure. `TestCustomerSurvivesAnIssuerOutageAfterTheTokenSecretIsReplaced` shows what a fix would give up.
