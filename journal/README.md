@@ -121,7 +121,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [Subscribers that a vacancy has moved to full relays never return, and burn their pay in every later epoch](bugs/displaced-subscribers-never-return.md)
 - [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -221,6 +220,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A silent relay stays when a watched stream loses its last subscriber](bugs/departed-subscriber-voids-silence-watch.md)
 - [Idle anonymous connections stop a ledger node that has 1,024 descriptors](bugs/descriptor-limit-stops-ledger.md)
 - [A relay does not confirm a new run after its disk has recovered](bugs/disk-stall-withholds-confirmation.md)
+- [Subscribers that a vacancy has moved to full relays never return, and burn their pay in every later epoch](bugs/displaced-subscribers-never-return.md)
 - [Drawn receipts claim a longer outage than any of them states](bugs/drawn-receipts-exceed-outage.md)
 - [Under rules 1, a dry run passes for a closed name that the import rejects](bugs/dry-run-ignores-rules-1.md)
 - [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)

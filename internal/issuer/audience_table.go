@@ -169,7 +169,7 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 // more room, it counts held nowhere and returns false.
 func (t *audienceTable) moveTicketLocked(a *audience, route *apiv1.StreamRoute, held *lease) bool {
 	position := findPrimaryPosition(route, held.slot)
-	if held.primary == 0 || held.primary == protocol.RelayID(route.GetRelays()[position].GetRelayId()) {
+	if held.primary == 0 || held.primary == protocol.RelayID(route.GetRelays()[position].GetRelayId()) && !t.canRelieveLocked(a, route, position, held) {
 		return true
 	}
 	if a.countedRoute != nil {
@@ -180,6 +180,17 @@ func (t *audienceTable) moveTicketLocked(a *audience, route *apiv1.StreamRoute, 
 	}
 	t.openLoadLocked(route.GetRelays()[position]).ticketCount++
 	return true
+}
+
+// canRelieveLocked reports whether the relay at position has its share even without held, and another has
+// capacity for held. That follows the end of a vacancy.
+func (t *audienceTable) canRelieveLocked(a *audience, route *apiv1.StreamRoute, position int, held *lease) bool {
+	relay := route.GetRelays()[position]
+	if float64(t.openLoadLocked(relay).ticketCount-1) < getTicketLimit(route, relay, subscriberCapacityShare) || a.getPosition(held.slot).InheritedCount > 0 {
+		return false
+	}
+	_, err := t.choosePositionLocked(route, held.slot, held)
+	return err == nil
 }
 
 // findLeastFullLocked returns the position whose relay has the lowest share of its capacity in use once it takes added.
@@ -248,8 +259,12 @@ func (t *audienceTable) hasCapacityLocked(route *apiv1.StreamRoute, position int
 	if t.isBilling && !added.isBilled() {
 		share = freeCapacityShare
 	}
-	share /= float64(max(1, len(route.GetIssuerAddresses())))
-	return relay.GetRelayId() != 0 && float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay.GetCapacity()))
+	return relay.GetRelayId() != 0 && float64(t.openLoadLocked(relay).ticketCount) < getTicketLimit(route, relay, share)
+}
+
+// getTicketLimit returns one issuer's part of share of the relay's capacity.
+func getTicketLimit(route *apiv1.StreamRoute, relay *apiv1.RelayEndpoint, share float64) float64 {
+	return share / float64(max(1, len(route.GetIssuerAddresses()))) * float64(protocol.GetRelayCapacity(relay.GetCapacity()))
 }
 
 // choosePositionLocked returns the first position in the order of keyedSlot that has capacity and the transport of added.

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -158,5 +159,34 @@ func TestRenewalsAfterARouteChangeSpreadOverFullRelaysByCapacity(t *testing.T) {
 		for relay, count := range primaryCounts {
 			require.LessOrEqual(t, count, relay.Capacity, "relay %d, %d renewals in a tick", relay.RelayId, renewalsPerTick)
 		}
+	}
+}
+
+func TestDisplacedSubscribersLeaveOverfullRelaysAfterTheVacancy(t *testing.T) {
+	for _, renewalsPerTick := range []int{1, 1000} {
+		table, requests := newTestAudiences(t, 1, 20), make([]leaseRequest, 120)
+		table.routes[1].Relays[4].Capacity = 200
+		for index := range requests {
+			requests[index] = table.newRequest(1, 0)
+		}
+		renewAll := func(route *apiv1.StreamRoute) (primaryCounts [5]int, slots []protocol.Slot) {
+			table.routes[1] = route
+			for index, request := range requests {
+				if request.route = route; index%renewalsPerTick == 0 {
+					table.countSubscribers(1, 0)
+				}
+				slots = append(slots, table.requireLease(request).slot)
+				primaryCounts[ticket.GetPrimaryRelay(route, slots[index]).RelayId-1]++
+			}
+			return primaryCounts, slots
+		}
+		filled, vacated := table.routes[1], table.routes[1].CloneVT()
+		vacated.Relays[4] = new(apiv1.RelayEndpoint)
+		renewAll(filled)
+		renewAll(vacated)
+		primaryCounts, slots := renewAll(filled)
+		require.LessOrEqual(t, slices.Max(primaryCounts[:4]), 15, "%d renewals in a tick", renewalsPerTick)
+		_, laterSlots := renewAll(filled)
+		require.Equal(t, slots, laterSlots, "a relay at its share keeps its subscribers")
 	}
 }

@@ -1,6 +1,6 @@
 # Subscribers that a vacancy has moved to full relays never return, and burn their pay in every later epoch
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [full-relays-overfill-small-relay](full-relays-overfill-small-relay.md), on real processes.
 
@@ -12,4 +12,9 @@ the small ones still have 20 to 29 subscribers each, and receipts withhold up to
 **Cause.** A displaced subscriber now draws a new slot on a full relay. `moveTicketLocked` (internal/issuer/audience_table.go) keeps a slot while its primary is unchanged, so no renewal
 moves it back when the vacancy ends.
 
-**Test.** test/reproductions/core/displaced-subscribers-never-return.sh.
+**Fix.** Any renewal draws another slot if its relay has its share without that lease, and another relay has capacity (`canRelieveLocked`). That needs no record of the displacement, so it
+outlasts an issuer's restart. The audiences returned to 15, 15, 15, 15 and 100, and nothing was withheld in that epoch.
+
+**Cost.** A lower capacity or an added issuer now moves subscribers too, at their renewals.
+
+**Test.** `TestDisplacedSubscribersLeaveOverfullRelaysAfterTheVacancy` in internal/issuer.
