@@ -146,6 +146,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
+- [After a ledger outage, a watch no longer leaves a node whose link turns slow](bugs/watch-stays-on-slow-node.md)
 
 ### Not reproduced
 
