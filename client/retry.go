@@ -32,7 +32,7 @@ type attempt struct {
 	// failureCount counts the failed attempts since the call last made progress.
 	failureCount int
 	// hasTriedAllNodes is true once every node has failed. The client's own link may be the cause, so a timeout then
-	// limits only the wait for the next byte of a response.
+	// limits only the wait for the next byte of a response. A watch resets it once it has an update to resume from.
 	hasTriedAllNodes bool
 }
 

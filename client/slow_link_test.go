@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,11 +56,37 @@ func TestWatchStartsOnALinkThatIsSlowerThanItsTimeout(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	node := fakeNode{isSlow: true, watch: func(_ context.Context, _ *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
-		return stream.Send(&apiv1.WatchUpdate{Sponsors: []*apiv1.Sponsor{{Key: newLargeKey()}}})
+		sponsors := []*apiv1.Sponsor{{Key: newLargeKey()}}
+		return errors.Join(stream.Send(&apiv1.WatchUpdate{Sponsors: sponsors, Continues: true}), stream.Send(&apiv1.WatchUpdate{Sponsors: sponsors}))
 	}}
 	errDone := errors.New("done")
 	err := newClient(t, node).Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return errDone })
 	require.ErrorIs(t, err, errDone)
+}
+
+func TestWatchAfterAnOutageLeavesANodeThatTurnsSlow(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	var hasFailed atomic.Bool
+	node := fakeNode{isSlow: true, watch: func(_ context.Context, request *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
+		if !hasFailed.Swap(true) {
+			return errNoQuorum
+		} else if request.KnownVersion == 1 {
+			return stream.Send(&apiv1.WatchUpdate{Version: 3})
+		}
+		large := &apiv1.WatchUpdate{Version: 2, Sponsors: []*apiv1.Sponsor{{Key: bytes.Repeat(newLargeKey(), 8)}}}
+		return errors.Join(stream.Send(&apiv1.WatchUpdate{Version: 1}), stream.Send(large))
+	}}
+	errDone, lastVersion := errors.New("done"), uint64(0)
+	err := newClient(t, node).Watch(ctx, &apiv1.WatchRequest{}, func(update *apiv1.WatchUpdate) error {
+		if lastVersion = update.Version; lastVersion > 1 {
+			return errDone
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errDone)
+	require.EqualValues(t, 3, lastVersion, "version 2 takes 40 s, and version 3 comes only in a new attempt")
 }
 
 func TestQueryLeavesASilentNodeAfterEveryNodeHasFailed(t *testing.T) {

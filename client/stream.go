@@ -26,7 +26,11 @@ func receiveStream[Request, Response any](
 	silenceTimer := time.AfterFunc(max(c.config.AttemptTimeout, silenceTimeout), func() { cancel(errStreamSilent) })
 	defer silenceTimer.Stop()
 	if current.hasTriedAllNodes {
-		ctx = withProgressCallback(ctx, func() { silenceTimer.Reset(silenceTimeout) })
+		ctx = withProgressCallback(ctx, func() {
+			if current.hasTriedAllNodes { // Runs inside stream.Receive, on the goroutine of handle.
+				silenceTimer.Reset(silenceTimeout)
+			}
+		})
 	}
 
 	stream, err := method(current.node.getService(), ctx, request)

@@ -59,7 +59,7 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 				return nil
 			}
 			complete := update
-			update, complete.Continues = nil, false
+			update, complete.Continues, current.hasTriedAllNodes = nil, false, false
 			request.KnownVersion, request.KnownTimeMs = complete.Version, complete.Status.GetTimeMs()
 			if len(complete.Members) > 0 {
 				if err := c.SetMembers(complete.Members); err != nil {
@@ -95,7 +95,7 @@ func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequ
 					return err
 				}
 			}
-			request.FirstSequence = response.NextSequence
+			request.FirstSequence, current.hasTriedAllNodes = response.NextSequence, false
 			return nil
 		})
 		if isRestored() {
