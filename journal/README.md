@@ -146,7 +146,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
-- [After a ledger outage, a watch no longer leaves a node whose link turns slow](bugs/watch-stays-on-slow-node.md)
 
 ### Not reproduced
 
@@ -591,5 +590,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
 - [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
 - [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
+- [After a ledger outage, a watch no longer leaves a node whose link turns slow](bugs/watch-stays-on-slow-node.md)
 - [A relay without bandwidth for one subscription of a stream serves them all](bugs/wholly-shed-stream-exceeds-bandwidth.md)
 - [One wrong clock blocks transactions while one of three nodes is down](bugs/wrong-clock-blocks-transactions.md)
