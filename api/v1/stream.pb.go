@@ -372,7 +372,7 @@ type SubscribeAck struct {
 	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
 	// True when the relay has heard no publisher since it read head_proof from its disk, so later runs may exist.
 	HeadRestored bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
-	// With START_REPAIR_ONLY: the proofs that a live feed gets as Status.branch_proof. At most 16.
+	// With START_REPAIR_ONLY or START_AFTER: the proofs that a live feed gets as Status.branch_proof, behind its backlog. At most 16.
 	BranchProofs [][]byte `protobuf:"bytes,7,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
 	// The head proof of the batch that has the message SetMode.resumed_sequence, if the relay retains it. Its publish time
 	// dates the start of a resumed subscription. A subscriber ignores an invalid one.

@@ -119,6 +119,7 @@ func TestStoppedPublisherAnnouncesOnlyItsOwnBranch(t *testing.T) {
 	subscriber.skipToBranch(confirmed)
 	poll := f.subscribeAt(0, &apiv1.SetMode{Start: apiv1.Start_START_REPAIR_ONLY})
 	require.Equal(t, [][]byte{wire.NewHeadProof(confirmed)}, poll.ack.GetBranchProofs())
+	require.Equal(t, poll.ack.GetBranchProofs(), f.subscribeAt(0, startAfter(base)).ack.GetBranchProofs())
 }
 
 func TestAcknowledgementProvesTheResumedMessage(t *testing.T) {

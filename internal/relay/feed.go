@@ -117,7 +117,7 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
 	}
 	ack := &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor), HeadRestored: st.isHeadRestored}
-	if ack.AfterProof = st.log.ProveMessage(protocol.Sequence(mode.GetResumedSequence())); !f.isLive {
+	if ack.AfterProof = st.log.ProveMessage(protocol.Sequence(mode.GetResumedSequence())); !f.isLive || mode.GetStart() == apiv1.Start_START_AFTER {
 		ack.BranchProofs = st.branches.listAnnouncedProofs()
 	}
 	return ack, nil

@@ -68,7 +68,11 @@ func (s *Subscription) acceptBranches(relay *relayState, event *LinkEvent) {
 		return // The link may verify with a publisher key that was replaced before the closure.
 	}
 	for _, branch := range event.Branches {
-		s.acceptBranch(relay, branch)
+		if event.Kind == LinkAck && relay.hasFeed() {
+			s.recordBranch(relay, branch) // The feed repeats it behind its backlog, which needs no repair.
+		} else {
+			s.acceptBranch(relay, branch)
+		}
 	}
 }
 
@@ -192,10 +196,11 @@ func (c runChange) hidesMessage(message wire.Position) bool {
 		isOtherRun && wire.GetGeneration(c.last.Sequence) == wire.GetGeneration(message.Sequence)
 }
 
-// reportBranch begins at 0, because a branch's last frame does not show where it left the delivered runs.
+// reportBranch begins at 0, because a branch's last frame does not show where it left the delivered runs. It precedes any
+// heldOutput.
 func (s *Subscription) reportBranch(until protocol.Sequence) {
 	if state := &s.order.branches; until > state.reportedUntil {
 		state.reportedUntil = until
-		s.emitAction(Action{Kind: ActionGap, Until: until, IsUncertain: true})
+		s.appendAction(Action{Kind: ActionGap, Until: until, IsUncertain: true})
 	}
 }

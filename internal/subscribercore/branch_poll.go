@@ -13,6 +13,8 @@ const branchPollTimeout = maxTimeoutFactor * DefaultConnectTimeout
 type branchPoll struct {
 	dueAt time.Time
 	count int
+	// isFirstRoundComplete means that every backup has been asked, and has answered or failed.
+	isFirstRoundComplete bool
 	// relay is nil, or has a connection that ends with its first answer or at expiresAt. That connection is not relay.link,
 	// and its failure is no fault.
 	relay     *relayState
@@ -34,6 +36,7 @@ func (s *Subscription) maintainBranchPoll() {
 		s.requestBranches(findRelay(s.relays, backups[poll.count]))
 		poll.count++
 	}
+	poll.isFirstRoundComplete = poll.isFirstRoundComplete || poll.relay == nil && poll.count >= len(backups)
 	if poll.relay != nil || !s.start.isFixed || len(backups) == 0 || !s.pollDeadline(poll.dueAt) {
 		return
 	}

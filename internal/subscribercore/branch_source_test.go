@@ -48,8 +48,102 @@ func (m *model) resumeBeforeHiddenBatches() (hidden wire.Header) {
 	return hidden
 }
 
+// resumeBesideFrozenBackup resumes after a message that only the last relay retains, and whose poll waits for a frozen one. The
+// primary's acknowledgement has the branch, which follows that message if isOwed.
+func (m *model) resumeBesideFrozenBackup(isOwed bool) (hidden wire.Header) {
+	superseded, mode := m.startStandby()
+	if hidden = m.hideBatches(superseded); !isOwed {
+		m.advance(time.Second)
+		m.publishBatches(1, time.Second)
+		mode.After = m.getHead()
+	}
+	for _, relay := range m.relays[:len(m.relays)-1] {
+		relay.retainedAfter, relay.branches = mode.After, []wire.Header{hidden}
+	}
+	m.relays[1].setBehavior(behavior{isFrozen: true})
+	m.advance(time.Second)
+	m.publishBatches(2, time.Second)
+	m.subscribe(Config{Mode: mode})
+	return hidden
+}
+
+func (m *model) requireGapBeforeDeliveries(hidden wire.Header) {
+	m.t.Helper()
+	m.requireOneGapAround(hidden)
+	output := m.listActions(ActionGap, ActionDeliver)
+	require.Greater(m.t, len(output), 1)
+	require.Equal(m.t, ActionGap, output[0].Kind)
+}
+
+func TestUndatedBranchIsReportedOnceTheHeldOutputIsFull(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 4)
+	m.frame = make(wire.Frame, maxBufferedBytes/4)
+	hidden := m.resumeBesideFrozenBackup(true)
+	m.publishBatches(3, time.Second)
+	m.requireGapBeforeDeliveries(hidden)
+}
+
 func TestBranchSourceScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
+		"resume_delivers_nothing_before_its_branch_is_dated": func(_ *testing.T, m *model) {
+			hidden := m.resumeBesideFrozenBackup(true)
+			m.advance(2 * branchPollTimeout)
+			m.requireGapBeforeDeliveries(hidden)
+		},
+		"resume_releases_its_output_after_an_earlier_branch": func(t *testing.T, m *model) {
+			m.resumeBesideFrozenBackup(false)
+			m.advance(2 * branchPollTimeout)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 2)
+		},
+		"resume_releases_its_output_without_a_date": func(t *testing.T, m *model) {
+			m.relays[len(m.relays)-1].setBehavior(behavior{isDown: true})
+			m.resumeBesideFrozenBackup(false)
+			m.advance(2 * branchPollTimeout)
+			require.Len(t, m.listActions(ActionDeliver), 2)
+		},
+		"resume_releases_its_output_at_the_closure": func(t *testing.T, m *model) {
+			m.relays[len(m.relays)-1].setBehavior(behavior{isDown: true})
+			m.resumeBesideFrozenBackup(false)
+			m.advance(time.Second)
+			m.leaveStream(m.relays[:len(m.relays)-1], m.latest)
+			m.sendFinalRoute()
+			m.advance(2 * drainTimeout)
+			m.requireCompleteEnd()
+			require.Len(t, m.listActions(ActionDeliver), 2)
+		},
+		"resume_holds_nothing_for_a_branch_before_its_run": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			earlier := m.hideBatches(new(*m.run))
+			m.advance(time.Second)
+			m.run = startRun(int(wire.GetMinGeneration(m.now)-wire.MinGeneration), m.latest.GetHead(), true)
+			m.publishBatches(1, time.Second)
+			m.relays[0].retainedAfter, m.relays[0].branches = m.getHead(), []wire.Header{earlier}
+			m.relays[1].setBehavior(behavior{isFrozen: true})
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead()}})
+			m.publishBatches(1, time.Second)
+			require.Len(t, m.listActions(ActionDeliver), 1)
+		},
+		"resume_reports_a_branch_before_the_run_above_it": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			mode := Mode{Start: StartAfter, After: m.getHead()}
+			hidden := m.hideBatches(startRun(2, m.latest.GetHead(), true))
+			m.skipRun()
+			m.relays[0].branches = []wire.Header{hidden}
+			m.subscribe(Config{Mode: mode})
+			m.advance(time.Second)
+			m.requireGapBeforeDeliveries(hidden)
+			require.Empty(t, m.listActions(ActionRepair))
+		},
+		"resume_reports_a_lower_run_that_a_later_one_continues": func(_ *testing.T, m *model) {
+			superseded, mode := m.startStandby()
+			m.subscribe(Config{Mode: mode})
+			hidden := m.hideBatches(superseded)
+			m.run = startRun(5, hidden.GetHead(), true)
+			m.publishBatches(1, time.Second)
+			m.requireOneGapAround(hidden)
+		},
 		"branch_after_a_message_that_only_a_backup_retains": func(_ *testing.T, m *model) {
 			superseded, mode := m.startStandby()
 			hidden := m.hideBatches(superseded)

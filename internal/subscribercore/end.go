@@ -110,6 +110,7 @@ func (s *Subscription) maintainDrain() {
 		if !isProven {
 			s.reportPossibleGap(math.MaxInt64)
 		}
+		s.releaseOutput()
 	}
 	s.endSubscription()
 }

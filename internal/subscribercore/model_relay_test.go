@@ -44,7 +44,7 @@ type modelRelay struct {
 	restored wire.Header
 	// awaitsFill means that the relay acknowledges a start before its history, because it asks its peers for that range.
 	awaitsFill bool
-	// branches are in the acknowledgement of StartRepairOnly.
+	// branches are in the acknowledgement of StartRepairOnly and StartAfter.
 	branches []wire.Header
 }
 
@@ -211,7 +211,7 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	if batches := m.listBatches(mode.ResumedSequence-1, mode.ResumedSequence); len(batches) > 0 && mode.ResumedSequence > r.retainedAfter {
 		ack.AfterBatch = new(batches[0])
 	}
-	if !connection.isLive {
+	if !connection.isLive || mode.Start == StartAfter {
 		ack.Branches = r.branches
 	}
 	r.sendEvent(connection, ack, 0)

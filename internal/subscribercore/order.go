@@ -116,8 +116,10 @@ func (s *Subscription) deliverBatches() {
 			break
 		}
 		if continuity != wire.Stale {
+			if order.recordRunChange(batch.header); len(order.branches.pending) > 0 {
+				s.checkBranches() // A consumer may exit after this batch, and resume above the branch.
+			}
 			s.emitAction(Action{Kind: ActionDeliver, Relay: batch.relay, Header: batch.header, Frame: batch.frame, After: order.head.Sequence})
-			order.recordRunChange(batch.header)
 			order.head = batch.header.GetHead()
 			s.extendDrain()
 		}
@@ -145,6 +147,9 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 		s.reportMinorityRun(header.GetRun())
 	} else if continuity == wire.Uncertain && !isReported && uncertaintyEnd > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
+		if previous := header.Previous.Sequence; previous > 0 && wire.GetGeneration(previous) < wire.GetGeneration(s.config.Mode.After) {
+			s.start.unreportedUntil = s.config.Mode.After // The run continues one below the resumed message, which is then no branch.
+		}
 		s.reportPossibleGap(max(header.FirstSequence-1, order.head.Sequence))
 	}
 	return continuity

@@ -40,6 +40,7 @@ type Subscription struct {
 	end       endState
 
 	branchPoll branchPoll
+	heldOutput heldOutput
 
 	now, wakeAt time.Time
 	// heardAt is the arrival of the last frame on any link, and repairedAt that of the last repaired batch.
@@ -130,6 +131,7 @@ func (s *Subscription) reconcile() {
 		}
 	}
 	s.checkBranches()
+	s.maintainHeldOutput()
 	s.maintainDrain()
 }
 
@@ -146,6 +148,12 @@ func (s *Subscription) emitAction(action Action) {
 	if s.config.Mode.Start == StartAfter && (action.Kind == ActionDial || action.Kind == ActionSetMode) {
 		action.Mode.ResumedSequence = s.config.Mode.After
 	}
+	if !s.holdAction(&action) {
+		s.appendAction(action)
+	}
+}
+
+func (s *Subscription) appendAction(action Action) {
 	if s.reportedGap.admitAction(&action) {
 		s.actions = append(s.actions, action)
 	}

@@ -26,7 +26,7 @@ export class BranchState {
   reportedUntil: Sequence = 0n;
 }
 
-function getGenerationEnd(sequence: Sequence): Sequence {
+export function getGenerationEnd(sequence: Sequence): Sequence {
   return getFirstSequence(getGeneration(sequence) + 1n) - 1n;
 }
 
@@ -59,7 +59,9 @@ export function acceptBranches(core: Core, relay: RelayState, event: LinkEvent):
   }
   // The link may verify with a publisher key that was replaced before the closure.
   if (event.kind === LinkEventKind.Closed && !isLastAnswer(core, relay, event)) return;
-  if ("branches" in event) event.branches?.forEach((branch) => acceptBranch(core, relay, branch));
+  // A feed repeats the branches of its acknowledgement behind its backlog, which needs no repair.
+  const handleBranch = event.kind === LinkEventKind.Ack && relay.link?.hasFeed ? recordBranch : acceptBranch;
+  if ("branches" in event) event.branches?.forEach((branch) => handleBranch(core, relay, branch));
 }
 
 /** Dates a resumed subscription by the earliest known batch from mode.after on, because its consumer has been subscribed since that message. */
@@ -153,9 +155,9 @@ function hidesMessage({ last, skippedUntil }: RunChange, message: Position): boo
   return (last.sequence < message.sequence && message.sequence <= skippedUntil) || (isOtherRun && getGeneration(last.sequence) === getGeneration(message.sequence));
 }
 
-/** Begins at 0, because a branch's last frame does not show where it left the delivered runs. */
-function reportBranch(core: Core, until: Sequence): void {
+/** Begins at 0, because a branch's last frame does not show where it left the delivered runs. It precedes any HeldOutput. */
+export function reportBranch(core: Core, until: Sequence): void {
   if (until <= core.order.branches.reportedUntil) return;
   core.order.branches.reportedUntil = until;
-  core.emitAction({ kind: ActionKind.Gap, after: 0n, until, isUncertain: true });
+  core.appendAction({ kind: ActionKind.Gap, after: 0n, until, isUncertain: true });
 }

@@ -12,6 +12,8 @@ import type { Core } from "./state.js";
 export class BranchPoll {
   dueAt = distantPast;
   count = 0;
+  /** Every backup has been asked, and has answered or failed. */
+  isFirstRoundComplete = false;
   /** Has a connection that ends with its first answer or at expiresAt. That connection is not relay.link, and its failure is no fault. */
   relay: RelayState | undefined;
   expiresAt = distantPast;
@@ -23,7 +25,7 @@ export function restartBranchPollTimer(core: Core): void {
 }
 
 /** True while a resumed subscription cannot tell which branches precede its start. */
-function needsResumeDate({ config, start }: Core): boolean {
+export function needsResumeDate({ config, start }: Core): boolean {
   return (config.mode.after ?? 0n) > 0n && start.isFixed && !start.isResumeDated;
 }
 
@@ -38,6 +40,7 @@ export function maintainBranchPoll(core: Core): void {
   const backupCount = core.relays.length - 1;
   if (poll.relay && core.pollDeadline(poll.expiresAt)) closeBranchPoll(core);
   while (needsResumeDate(core) && !poll.relay && poll.count < backupCount && core.hasOpenLink) pollNextBackup(core);
+  poll.isFirstRoundComplete ||= !poll.relay && poll.count >= backupCount;
   if (poll.relay || !core.start.isFixed || backupCount === 0 || !core.pollDeadline(poll.dueAt)) return;
   // Without an open link the search for a feed dials the backups.
   if (poll.dueAt !== distantPast && core.hasOpenLink) pollNextBackup(core);

@@ -5,6 +5,7 @@ import { getHigher, maxSequence } from "../wire/sequence.js";
 import { reportPendingBranches } from "./branch.js";
 import { closeBranchPoll } from "./branch_poll.js";
 import { ensureFeed } from "./feeds.js";
+import { releaseOutput } from "./held_output.js";
 import { defaultConnectTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { reportPossibleGap, skipMissing } from "./order.js";
@@ -82,6 +83,7 @@ export function maintainDrain(core: Core): boolean {
     skipMissing(core, getHigher(core.order.knownHead, getHead(core.order.latest).sequence));
     reportPendingBranches(core);
     if (!isProven) reportPossibleGap(core, maxSequence);
+    releaseOutput(core);
   }
   return true;
 }

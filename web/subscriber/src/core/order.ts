@@ -2,7 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Frame } from "../wire/frame.js";
 import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
 import { createPosition, getFirstSequence, getGeneration, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
-import { BranchState, recordRunChange } from "./branch.js";
+import { BranchState, checkBranches, recordRunChange } from "./branch.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { attributeBatch } from "./loss.js";
@@ -11,7 +11,7 @@ import { searchBatches } from "./sorted.js";
 import type { Core } from "./state.js";
 
 /** Bounds the batches that wait for an earlier one. Those beyond it are requested again later. */
-const maxBufferedBytes = 16 << 20;
+export const maxBufferedBytes = 16 << 20;
 /** Approximates the memory of a queued batch beyond its frame. */
 export const batchOverhead = 256;
 
@@ -113,8 +113,10 @@ export function deliverBatches(core: Core): void {
     const continuity = checkContinuity(core, batch.header);
     if (continuity === "missing") break;
     if (continuity !== "stale") {
-      core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
       recordRunChange(order, batch.header);
+      // A consumer may exit after this batch, and resume above the branch.
+      if (order.branches.pending.length > 0) checkBranches(core);
+      core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
       order.head = getHead(batch.header);
       core.extendDrain();
     }
@@ -138,6 +140,9 @@ function checkContinuity(core: Core, header: Header): Continuity {
   } else if (continuity === "uncertain" && !isReported && uncertaintyEnd > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
+    // The run continues one below the resumed message, which is then no branch.
+    const resumed = core.config.mode.after ?? 0n;
+    if (header.previous.sequence > 0n && getGeneration(header.previous.sequence) < getGeneration(resumed)) core.start.unreportedUntil = resumed;
     reportPossibleGap(core, getHigher(header.firstSequence - 1n, head));
   }
   return continuity;

@@ -11,6 +11,7 @@ import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
 import { type Action, ActionKind, type Event, EventKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { maintainFeeds, updatePrimaryHealth } from "./feeds.js";
+import { maintainHeldOutput } from "./held_output.js";
 import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
 import { acceptEvent } from "./order.js";
@@ -85,6 +86,7 @@ function reconcileLinks(core: Core): void {
     if (link) core.wakeAt = Math.min(core.wakeAt, link.getWakeTime());
   }
   checkBranches(core);
+  maintainHeldOutput(core);
   if (maintainDrain(core)) endSubscription(core);
 }
 

@@ -166,7 +166,7 @@ export type SubscribeAck = Message<"streamjury.v1.SubscribeAck"> & {
   headRestored: boolean;
 
   /**
-   * With START_REPAIR_ONLY: the proofs that a live feed gets as Status.branch_proof. At most 16.
+   * With START_REPAIR_ONLY or START_AFTER: the proofs that a live feed gets as Status.branch_proof, behind its backlog. At most 16.
    *
    * @generated from field: repeated bytes branch_proofs = 7;
    */
