@@ -116,7 +116,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A dropper on a bursty stream makes the sentinel spend several times its budget, and stays](bugs/bursts-overdraw-sentinel-budget.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
-- [A closure just before a ledger outage ends with a possible gap](bugs/closure-before-ledger-outage-gives-gap.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
@@ -194,6 +193,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A closed stream ends without its last confirmed messages, and without a gap](bugs/closed-stream-silent-tail.md)
 - [Closing a stream voids the receipts of its last epoch, so a dropper keeps that pay](bugs/closed-stream-voids-receipts.md)
 - [A subscription to a closed stream does not end while the ledger is down](bugs/closed-stream-waits-for-ledger.md)
+- [A closure just before a ledger outage ends with a possible gap](bugs/closure-before-ledger-outage-gives-gap.md)
 - [A second run stays hidden after the partition if the stream was closed during it](bugs/closure-hides-second-run.md)
 - [Two subscriptions of an account share a primary after one has restarted](bugs/concurrent-subscriptions-share-primary.md)
 - [A restarted daemon with an old `members` setting never reaches the ledger](bugs/configured-members-hide-cached-ones.md)

@@ -357,7 +357,7 @@ exist, so that the audit budget pays for juries.
 | Seed 1, 20 pauses | `stopped_time` | [Open](bugs/late-round-lengthens-paid-stop.md) |
 | The same, once | `held_pay` | Not reproduced in two more runs, and the record is lost. By reading, the check is wrong: `sumUnreleasedPay` takes `undecided_ms` as served, and the ledger does not. It is unchanged |
 | The same, once | `gaps` | [Open](bugs/subscription-after-takeover-gets-late-gap.md) |
-| Seed 626921849, 50 faults | `gaps` | [Open](bugs/closure-before-ledger-outage-gives-gap.md) |
+| Seed 626921849, 50 faults | `gaps` | [Fixed](bugs/closure-before-ledger-outage-gives-gap.md) |
 | Seed 4, with five times the shared outages, all on old disks | `gaps` | [Fixed in the model](bugs/old-disks-repeat-possible-gap.md), and not run again. It needs no restore |
 
 All three repeats of seed 4 also failed `stopped_time` for one shared outage on old disks, and one failed `served_time`. Two more runs at 6c6c516c, with `--faults` 32 and 50, failed both.

@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // streamKeys is everything that decides whether a frame verifies.
@@ -34,6 +35,8 @@ type grant struct {
 	stream        ticket.Stream
 	keys          streamKeys
 	epochLength   time.Duration
+	// replacedKeys has the publisher keys that were replaced during the subscription, oldest first.
+	replacedKeys [][]byte
 	// receivedAt is on the subscription's clock, and clockOffset is network time minus that clock.
 	receivedAt  time.Time
 	clockOffset time.Duration
@@ -108,6 +111,23 @@ func (g *grant) inheritPayloadKeys(previous *grant) {
 			g.payloadKeys = append(g.payloadKeys, old)
 		}
 	}
+}
+
+// inheritPublisherKeys omits the route's earlier keys, because the thief of one could give every later subscription a gap.
+func (g *grant) inheritPublisherKeys(previous *grant) {
+	if g.replacedKeys = previous.replacedKeys; g.keys.publisher == previous.keys.publisher {
+		return
+	}
+	g.replacedKeys = append(slices.Clone(g.replacedKeys), previous.keys.publisher.Bytes())
+	if g.keys.previousPublisher != previous.keys.publisher {
+		g.replacedKeys = append(g.replacedKeys, g.keys.previousPublisher.Bytes())
+	}
+	g.replacedKeys = g.replacedKeys[max(0, len(g.replacedKeys)-protocol.MaxEarlierKeyCount-1):]
+}
+
+// newEarlierKeys omits the last of replacedKeys, which is the route's previous key.
+func (g *grant) newEarlierKeys() wire.EarlierKeys {
+	return wire.NewEarlierKeys(g.stream.Network, g.stream.Scope, g.stream.ID, g.replacedKeys[:max(0, len(g.replacedKeys)-1)])
 }
 
 // keepLastTicket replaces the ticket of g, which the relays would refuse, with the one of previous that expires last.

@@ -146,6 +146,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	previous, renewal := s.grant, &s.renewal
 	if previous != nil {
 		next.inheritPayloadKeys(previous)
+		next.inheritPublisherKeys(previous)
 		if next.GetKeepsPreviousTickets() {
 			next.keepLastTicket(previous)
 		}

@@ -89,6 +89,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
 		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof, IsRedundant: isRedundant,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
+		EarlierKeys: s.grant.newEarlierKeys(),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {

@@ -1008,8 +1008,10 @@ type Stream struct {
 	LastKeyChange *KeyChange `protobuf:"bytes,23,opt,name=last_key_change,json=lastKeyChange,proto3" json:"last_key_change,omitempty"`
 	// Under rules 3, the reports that make up the audience. Empty while only the stream's home issuer has subscribers.
 	IssuerAudiences []*IssuerAudience `protobuf:"bytes,24,rep,name=issuer_audiences,json=issuerAudiences,proto3" json:"issuer_audiences,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in the answer to GetStream, for a stream that closed under rules 3: its last relays, with their present endpoints.
+	LastRoute     *StreamRoute `protobuf:"bytes,25,opt,name=last_route,json=lastRoute,proto3" json:"last_route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -1206,6 +1208,13 @@ func (x *Stream) GetLastKeyChange() *KeyChange {
 func (x *Stream) GetIssuerAudiences() []*IssuerAudience {
 	if x != nil {
 		return x.IssuerAudiences
+	}
+	return nil
+}
+
+func (x *Stream) GetLastRoute() *StreamRoute {
+	if x != nil {
+		return x.LastRoute
 	}
 	return nil
 }
@@ -1438,9 +1447,11 @@ type StreamRoute struct {
 	// See StreamSettings.
 	DeclaredMessagesPerS uint32 `protobuf:"varint,16,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
 	// The last replacement of service_key or publisher_key while the stream was open, if any.
-	KeyChange     *KeyChange `protobuf:"bytes,17,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyChange *KeyChange `protobuf:"bytes,17,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
+	// Under rules 3, the last 4 publisher keys before previous_publisher_key, oldest first. They verify only branch proofs.
+	EarlierPublisherKeys [][]byte `protobuf:"bytes,18,rep,name=earlier_publisher_keys,json=earlierPublisherKeys,proto3" json:"earlier_publisher_keys,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StreamRoute) Reset() {
@@ -1588,6 +1599,13 @@ func (x *StreamRoute) GetDeclaredMessagesPerS() uint32 {
 func (x *StreamRoute) GetKeyChange() *KeyChange {
 	if x != nil {
 		return x.KeyChange
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetEarlierPublisherKeys() [][]byte {
+	if x != nil {
+		return x.EarlierPublisherKeys
 	}
 	return nil
 }
@@ -2540,7 +2558,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xb1\b\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xec\b\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2568,7 +2586,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x0fcovered_percent\x18\x15 \x01(\rR\x0ecoveredPercent\x129\n" +
 	"\bstanding\x18\x16 \x01(\v2\x1d.streamjury.v1.StreamStandingR\bstanding\x12@\n" +
 	"\x0flast_key_change\x18\x17 \x01(\v2\x18.streamjury.v1.KeyChangeR\rlastKeyChange\x12H\n" +
-	"\x10issuer_audiences\x18\x18 \x03(\v2\x1d.streamjury.v1.IssuerAudienceR\x0fissuerAudiences\"\x87\x02\n" +
+	"\x10issuer_audiences\x18\x18 \x03(\v2\x1d.streamjury.v1.IssuerAudienceR\x0fissuerAudiences\x129\n" +
+	"\n" +
+	"last_route\x18\x19 \x01(\v2\x1a.streamjury.v1.StreamRouteR\tlastRoute\"\x87\x02\n" +
 	"\x0eIssuerAudience\x12!\n" +
 	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12+\n" +
@@ -2585,7 +2605,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14deliveries_per_epoch\x18\x06 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
 	" unconfirmed_deliveries_per_epoch\x18\a \x01(\x04R\x1dunconfirmedDeliveriesPerEpoch\x12\x1b\n" +
 	"\trunway_ms\x18\b \x01(\x03R\brunwayMs\x12&\n" +
-	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xc6\x05\n" +
+	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xfc\x05\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2609,7 +2629,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rpay_per_epoch\x18\x0f \x01(\x04R\vpayPerEpoch\x125\n" +
 	"\x17declared_messages_per_s\x18\x10 \x01(\rR\x14declaredMessagesPerS\x127\n" +
 	"\n" +
-	"key_change\x18\x11 \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\":\n" +
+	"key_change\x18\x11 \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\x124\n" +
+	"\x16earlier_publisher_keys\x18\x12 \x03(\fR\x14earlierPublisherKeys\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"w\n" +
@@ -2770,20 +2791,21 @@ var file_streamjury_v1_records_proto_depIdxs = []int32{
 	12, // 7: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
 	14, // 8: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
 	11, // 9: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
-	2,  // 10: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	8,  // 11: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	14, // 12: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	8,  // 13: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	16, // 14: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	18, // 15: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	20, // 16: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	21, // 17: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	17, // 18: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 10: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
+	2,  // 11: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	8,  // 12: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	14, // 13: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	8,  // 14: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	16, // 15: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	18, // 16: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	20, // 17: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	21, // 18: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	17, // 19: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }

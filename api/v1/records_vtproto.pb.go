@@ -284,6 +284,7 @@ func (m *Stream) CloneVT() *Stream {
 	r.CoveredPercent = m.CoveredPercent
 	r.Standing = m.Standing.CloneVT()
 	r.LastKeyChange = m.LastKeyChange.CloneVT()
+	r.LastRoute = m.LastRoute.CloneVT()
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -431,6 +432,15 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.IssuerAddresses = tmpContainer
+	}
+	if rhs := m.EarlierPublisherKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.EarlierPublisherKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1110,6 +1120,9 @@ func (this *Stream) EqualVT(that *Stream) bool {
 			}
 		}
 	}
+	if !this.LastRoute.EqualVT(that.LastRoute) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1291,6 +1304,15 @@ func (this *StreamRoute) EqualVT(that *StreamRoute) bool {
 	}
 	if !this.KeyChange.EqualVT(that.KeyChange) {
 		return false
+	}
+	if len(this.EarlierPublisherKeys) != len(that.EarlierPublisherKeys) {
+		return false
+	}
+	for i, vx := range this.EarlierPublisherKeys {
+		vy := that.EarlierPublisherKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2375,6 +2397,18 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRoute != nil {
+		size, err := m.LastRoute.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.IssuerAudiences) > 0 {
 		for iNdEx := len(m.IssuerAudiences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IssuerAudiences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2796,6 +2830,17 @@ func (m *StreamRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierPublisherKeys) > 0 {
+		for iNdEx := len(m.EarlierPublisherKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierPublisherKeys[iNdEx])
+			copy(dAtA[i:], m.EarlierPublisherKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierPublisherKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.KeyChange != nil {
 		size, err := m.KeyChange.MarshalToSizedBufferVT(dAtA[:i])
@@ -4022,6 +4067,10 @@ func (m *Stream) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastRoute != nil {
+		l = m.LastRoute.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4174,6 +4223,12 @@ func (m *StreamRoute) SizeVT() (n int) {
 	if m.KeyChange != nil {
 		l = m.KeyChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.EarlierPublisherKeys) > 0 {
+		for _, b := range m.EarlierPublisherKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7036,6 +7091,42 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRoute", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastRoute == nil {
+				m.LastRoute = &StreamRoute{}
+			}
+			if err := m.LastRoute.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8123,6 +8214,38 @@ func (m *StreamRoute) UnmarshalVT(dAtA []byte) error {
 			if err := m.KeyChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierPublisherKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierPublisherKeys = append(m.EarlierPublisherKeys, make([]byte, postIndex-iNdEx))
+			copy(m.EarlierPublisherKeys[len(m.EarlierPublisherKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

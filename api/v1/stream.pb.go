@@ -1404,8 +1404,10 @@ func (x *Probe) GetNonce() []byte {
 type ProofExchange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// At most 18. One of the replaced publisher key supersedes no run, and one of any other key is ignored.
-	HeadProofs    [][]byte `protobuf:"bytes,2,rep,name=head_proofs,json=headProofs,proto3" json:"head_proofs,omitempty"`
+	// At most 18. One of a replaced publisher key supersedes no run, and one of a key that the route lacks is ignored.
+	HeadProofs [][]byte `protobuf:"bytes,2,rep,name=head_proofs,json=headProofs,proto3" json:"head_proofs,omitempty"`
+	// From the sponsor's service key: the ledger has closed the stream. The relay drains it until its own view has a later round.
+	StreamClosed  bool `protobuf:"varint,3,opt,name=stream_closed,json=streamClosed,proto3" json:"stream_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1454,13 @@ func (x *ProofExchange) GetHeadProofs() [][]byte {
 		return x.HeadProofs
 	}
 	return nil
+}
+
+func (x *ProofExchange) GetStreamClosed() bool {
+	if x != nil {
+		return x.StreamClosed
+	}
+	return false
 }
 
 var File_streamjury_v1_stream_proto protoreflect.FileDescriptor
@@ -1552,11 +1561,12 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x05Probe\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"M\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"r\n" +
 	"\rProofExchange\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1f\n" +
 	"\vhead_proofs\x18\x02 \x03(\fR\n" +
-	"headProofs*P\n" +
+	"headProofs\x12#\n" +
+	"\rstream_closed\x18\x03 \x01(\bR\fstreamClosed*P\n" +
 	"\x05Start\x12\r\n" +
 	"\tSTART_NEW\x10\x00\x12\x0f\n" +
 	"\vSTART_AFTER\x10\x01\x12\x10\n" +

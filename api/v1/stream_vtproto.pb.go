@@ -460,6 +460,7 @@ func (m *ProofExchange) CloneVT() *ProofExchange {
 	}
 	r := new(ProofExchange)
 	r.StreamId = m.StreamId
+	r.StreamClosed = m.StreamClosed
 	if rhs := m.HeadProofs; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1015,6 +1016,9 @@ func (this *ProofExchange) EqualVT(that *ProofExchange) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.StreamClosed != that.StreamClosed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2120,6 +2124,16 @@ func (m *ProofExchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StreamClosed {
+		i--
+		if m.StreamClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.HeadProofs) > 0 {
 		for iNdEx := len(m.HeadProofs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.HeadProofs[iNdEx])
@@ -2553,6 +2567,9 @@ func (m *ProofExchange) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StreamClosed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5180,6 +5197,26 @@ func (m *ProofExchange) UnmarshalVT(dAtA []byte) error {
 			m.HeadProofs = append(m.HeadProofs, make([]byte, postIndex-iNdEx))
 			copy(m.HeadProofs[len(m.HeadProofs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StreamClosed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

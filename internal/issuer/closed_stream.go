@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ type closedStream struct {
 	record atomic.Pointer[apiv1.Stream]
 	// isQueried belongs to confirmClosures.
 	isQueried bool
+	// notifiedRelays has the ID of each relay whose notice of the closure is pending or answered.
+	notifiedRelays sync.Map
 }
 
 func (i *Issuer) recordClosure(closed *closedStream) {
@@ -87,6 +90,7 @@ func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *
 			return connect.NewError(connect.CodeInternal, err)
 		}
 		refusal.AddDetail(detail)
+		i.notifyRelays(ctx, closed, cmp.Or(record.GetLastRoute(), closed.route))
 	}
 	return refusal
 }

@@ -25,3 +25,6 @@ func HasOriginalMajority(route *apiv1.StreamRoute) bool {
 func CountLaterChanges(route *apiv1.StreamRoute, closed *apiv1.Stream) int64 {
 	return int64(closed.GetRouteVersion() - route.GetRouteVersion() - uint64(len(route.GetRelays())) - 1)
 }
+
+// MaxEarlierKeyCount bounds StreamRoute.earlier_publisher_keys, each of which costs a signature check for an invalid proof.
+const MaxEarlierKeyCount = 4

@@ -17,21 +17,29 @@ const maxAncestorCount = 1024
 type branch struct {
 	header wire.Header
 	proof  wire.HeadProof
+	// keyAge is the number of times that the publisher key has been replaced since the one that signed proof.
+	keyAge int
 	// announceAt is zero until a ProofExchange or a restart. Without a change of the route, no two majorities are disjoint.
 	announceAt  time.Time
 	isAnnounced bool
 }
 
-// compareBranches puts the most recently published first, and those of a replaced key last, so that its thief displaces no other.
-func compareBranches(first, second branch) int {
-	switch {
-	case first.header.HasReplacedKey == second.header.HasReplacedKey:
-		return cmp.Compare(second.header.PublishedAtMicros, first.header.PublishedAtMicros)
-	case first.header.HasReplacedKey:
-		return 1
-	default:
-		return -1
+// verifyBranch returns a zero Header, which is no branch, unless one of the route's publisher keys has signed proof.
+func (r *route) verifyBranch(proof wire.HeadProof) branch {
+	header, err := r.backlogVerifier.VerifyProof(proof)
+	if err != nil {
+		header, keyIndex := r.earlierKeys.VerifyBranch(proof)
+		return branch{header: header, proof: proof, keyAge: 2 + keyIndex}
 	}
+	if header.HasReplacedKey {
+		return branch{header: header, proof: proof, keyAge: 1}
+	}
+	return branch{header: header, proof: proof}
+}
+
+// compareBranches puts the most recently published first, within each key, so that the thief of a key displaces no later key's.
+func compareBranches(first, second branch) int {
+	return cmp.Or(cmp.Compare(first.keyAge, second.keyAge), cmp.Compare(second.header.PublishedAtMicros, first.header.PublishedAtMicros))
 }
 
 type runEnd struct {
@@ -68,10 +76,34 @@ func (b *branchSet) listAnnouncedProofs() (proofs [][]byte) {
 }
 
 func (b *branchSet) recordKeyReplacement() {
-	b.entries = slices.DeleteFunc(b.entries, func(entry branch) bool { return entry.header.HasReplacedKey })
+	b.entries = slices.DeleteFunc(b.entries, func(entry branch) bool { return entry.keyAge > protocol.MaxEarlierKeyCount })
 	for index := range b.entries {
 		b.entries[index].header.HasReplacedKey = true
+		b.entries[index].keyAge++
 	}
+}
+
+func (st *stream) restoreBranchesLocked(proofs [][]byte, now time.Time) {
+	for _, proof := range proofs {
+		st.insertBranchLocked(st.route.Load().verifyBranch(proof))
+	}
+	st.scheduleAnnouncementsLocked(now)
+}
+
+// newSuccessor returns an empty stream for a route under which the log cannot continue. It keeps the last frames as branches
+// if one of that route's earlier keys has signed them.
+func (st *stream) newSuccessor(updated *route, now time.Time) *stream {
+	st.mutex.Lock()
+	proofs := append(st.branches.listProofs(), st.log.ProveHead(), st.log.ProveRun())
+	needsExchange := st.exchange.isRunning || updated.mayHaveOtherRelays(st.route.Load())
+	st.mutex.Unlock()
+	successor := newStream(st.server, updated)
+	successor.mutex.Lock()
+	defer successor.mutex.Unlock()
+	if successor.restoreBranchesLocked(proofs, now); needsExchange {
+		successor.requestExchangeLocked()
+	}
+	return successor
 }
 
 // recordRunChange takes the last frame of a run, and the log's next frame.

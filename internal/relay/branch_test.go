@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +34,11 @@ func newClosureFixture(t *testing.T) *fixture {
 
 // exchangeProofs shows frames to the first relay, and returns its branches.
 func (f *fixture) exchangeProofs(key identity.PrivateKey, frames ...wire.Frame) [][]byte {
-	sender, request, answer := f.dialAs(0, key), &apiv1.ProofExchange{StreamId: testStream}, new(apiv1.ProofExchange)
+	return f.exchangeProofsAt(0, key, frames...)
+}
+
+func (f *fixture) exchangeProofsAt(relayIndex int, key identity.PrivateKey, frames ...wire.Frame) [][]byte {
+	sender, request, answer := f.dialAs(relayIndex, key), &apiv1.ProofExchange{StreamId: testStream}, new(apiv1.ProofExchange)
 	for _, frame := range frames {
 		request.HeadProofs = append(request.HeadProofs, wire.NewHeadProof(frame))
 	}
@@ -47,6 +52,12 @@ func (f *fixture) checkBranch(expected wire.Frame) error {
 		return errors.New("the relay has no branch for the hidden run")
 	}
 	return nil
+}
+
+func (f *fixture) waitForBranch(relayIndex int, expected wire.Frame) {
+	f.waitUntil(relayIndex, func(relay.Statistics) bool {
+		return slices.ContainsFunc(f.exchangeProofsAt(relayIndex, identity.GenerateKey()), func(proof []byte) bool { return bytes.Equal(proof, wire.NewHeadProof(expected)) })
+	})
 }
 
 // signRuns returns a batch of each of count runs that no relay has seen.
@@ -93,19 +104,36 @@ func TestRelayThatMissedTheLastRouteShowsItsRunToItsKnownPeers(t *testing.T) {
 }
 
 func TestRelayWithoutAPeerOnTheLastRouteShowsItsRun(t *testing.T) {
-	f := newClosureFixture(t)
-	for index, server := range f.servers {
-		disjoint := f.route.CloneVT()
-		disjoint.Relays = disjoint.Relays[index : index+1]
-		server.SetRoutes([]*apiv1.StreamRoute{disjoint})
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var last atomic.Pointer[apiv1.StreamRoute]
+			f := newFixture(t, 2, func(config *fixtureConfig) {
+				config.RunFile = filepath.Join(t.TempDir(), "runs.json")
+				config.GetRoute = func(context.Context, protocol.StreamID) (closed *apiv1.StreamRoute, _ error) { return closed, nil }
+				config.GetStream = func(context.Context, protocol.StreamID) (*apiv1.Stream, error) {
+					return &apiv1.Stream{RouteVersion: 100, LastRoute: last.Load().CloneVT()}, nil
+				}
+			})
+			for index, server := range f.servers {
+				disjoint := f.route.CloneVT()
+				disjoint.Relays = disjoint.Relays[index : index+1]
+				server.SetRoutes([]*apiv1.StreamRoute{disjoint})
+				last.Store(disjoint)
+			}
+			first, _ := f.publishRun(0, 0, 1)
+			hidden := first.run.SignRunEnd(time.Now())
+			first.publishStored(hidden)
+			f.publishRun(1, 1, 2)
+			f.servers[1].SetRoutes(nil)
+			if isRestarted {
+				f.restartRelayAfter(func(relay.Config) error { return nil })
+			}
+			f.servers[0].SetRoutes(nil)
+			f.advanceClock(2 * time.Second)
+			f.waitForBranch(1, hidden)
+		})
 	}
-	_, hidden := f.publishRun(1, 0, 1)
-	f.publishRun(0, 1, 2)
-	for _, relayIndex := range []int{1, 0} {
-		f.servers[relayIndex].SetRoutes(nil)
-		f.waitForLastBranches(relayIndex)
-	}
-	expectedfailure.Require(t, "lasting-partition-hides-second-run", f.checkBranch(hidden))
 }
 
 func TestStoppedPublisherAnnouncesOnlyItsOwnBranch(t *testing.T) {
@@ -166,7 +194,43 @@ func TestBranchOfAKeyThatWasReplacedTwiceIsKept(t *testing.T) {
 	f.replacePublisherKey()
 	f.publishRun(0, 1, 2)
 	f.exchangeProofs(identity.GenerateKey(), hidden)
-	expectedfailure.Require(t, "lasting-partition-hides-second-run", f.checkBranch(hidden))
+	require.NoError(t, f.checkBranch(hidden))
+	f.replacePublisherKey()
+	require.NoError(t, f.checkBranch(hidden))
+}
+
+func TestRelayThatMissedTwoKeysShowsItsRun(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newExchangeFixture(t)
+			first, _ := f.publishRun(0, 0, 1)
+			hidden := first.run.SignRunEnd(time.Now())
+			first.publishStored(hidden)
+			isolated := f.servers[0]
+			f.servers = f.servers[1:]
+			f.replacePublisherKey()
+			f.replacePublisherKey()
+			f.servers = slices.Insert(f.servers, 0, isolated)
+			f.publishRun(1, 1, 2)
+			if isRestarted {
+				f.restartRelayAfter(func(relay.Config) error { return nil })
+			}
+			f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion += 2 })
+			f.waitForBranch(1, hidden)
+		})
+	}
+}
+
+func TestEarlierKeyDisplacesNoBranchOfThePreviousOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	stolenKey := f.publisherKey
+	f.replacePublisherKey()
+	hidden := f.signRuns(100, 1)[0]
+	f.replacePublisherKey()
+	f.publisherKey = stolenKey
+	f.exchangeProofs(identity.GenerateKey(), append(f.signRuns(0, wire.MaxBranchCount), hidden)...)
+	require.NoError(t, f.checkBranch(hidden))
 }
 
 func TestReplayOfForwardedRunsDisplacesNoBranch(t *testing.T) {

@@ -20,3 +20,9 @@ func (c *Config) DelayRunFileWrites(isReleased <-chan struct{}) {
 
 // WriteWithRunDigest lets a test write a run file as a relay does.
 var WriteWithRunDigest = writeWithRunDigest
+
+func (s *Server) CountClosureNotices() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.noticedStreams)
+}

@@ -2,11 +2,13 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -34,7 +36,7 @@ func (r *route) mayHaveOtherRelays(previous *route) bool {
 func (st *stream) requestExchangeLocked() {
 	exchange := &st.exchange
 	exchange.requestCount++
-	if !exchange.isRunning && st.server.config.GetRoute != nil && st.log.GetRun() != (wire.Run{}) {
+	if !exchange.isRunning && st.server.config.GetRoute != nil && (st.log.GetRun() != (wire.Run{}) || len(st.branches.entries) > 0) {
 		exchange.isRunning = true
 		st.server.startWorker(st.runExchange)
 	}
@@ -107,8 +109,8 @@ func (st *stream) listCurrentPeers() ([]*apiv1.RelayEndpoint, error) {
 	return (&route{StreamRoute: current}).listPeers(st.server.nodeKey), err
 }
 
-// listLastPeers returns the known peers of a closed stream if the relay has missed a route, because subscribers ask only the
-// relays of the last one. After the retention time those have removed the stream.
+// listLastPeers returns the last relays of a closed stream if the relay has missed a route, because subscribers ask only those.
+// Before rules 3 the known peers stand in for them. After the retention time those have removed the stream.
 func (st *stream) listLastPeers() ([]*apiv1.RelayEndpoint, error) {
 	s, known := st.server, st.route.Load()
 	st.mutex.Lock()
@@ -121,7 +123,7 @@ func (st *stream) listLastPeers() ([]*apiv1.RelayEndpoint, error) {
 	if err != nil || protocol.CountLaterChanges(known.StreamRoute, record) <= 0 {
 		return nil, err
 	}
-	return known.listPeers(s.nodeKey), nil
+	return (&route{StreamRoute: cmp.Or(record.GetLastRoute(), known.StreamRoute)}).listPeers(s.nodeKey), nil
 }
 
 // exchangeProofs reports whether peer has answered request.
@@ -157,12 +159,12 @@ func (st *stream) mergeProofs(proofs [][]byte) (answer [][]byte, err error) {
 	var verified []branch
 	now := st.server.config.Now()
 	for _, proof := range proofs {
-		header, _ := st.route.Load().backlogVerifier.VerifyProof(proof) // The sender's view of the publisher key may differ.
-		if header.RunID == 0 {
+		entry := st.route.Load().verifyBranch(proof)
+		if entry.header.RunID == 0 { // The sender's view of the publisher key may differ.
 			continue
 		}
 		// A minority run hides no lower run from its subscribers.
-		if verified = append(verified, branch{header: header, proof: proof}); !header.RunID.IsMinority() {
+		if verified = append(verified, entry); !entry.header.RunID.IsMinority() {
 			st.raiseRun(proof, now)
 		}
 	}
@@ -182,10 +184,11 @@ func (st *stream) mergeProofs(proofs [][]byte) (answer [][]byte, err error) {
 
 // addConfirmedProof takes a stopped publisher's last confirmed batch. That implies no move, so no other branch is announced.
 func (st *stream) addConfirmedProof(proof wire.HeadProof) {
-	header, _ := st.route.Load().backlogVerifier.VerifyProof(proof) // A zero Header is no branch.
+	entry := st.route.Load().verifyBranch(proof)
+	entry.announceAt = st.server.config.Now().Add(st.route.Load().getDeadline())
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	st.insertBranchLocked(branch{header: header, proof: proof, announceAt: st.server.config.Now().Add(st.route.Load().getDeadline())})
+	st.insertBranchLocked(entry)
 }
 
 // exchangeAnswer is the role of a client that has sent a ProofExchange.
@@ -207,6 +210,8 @@ func (s *Server) answerProofExchange(c *connection, key identity.PublicKey, fram
 	var proofs [][]byte
 	if r := st.route.Load(); len(request.GetHeadProofs()) == 1 && (key == r.publisherKey || bytes.Equal(key[:], r.GetPreviousPublisherKey())) {
 		st.addConfirmedProof(request.GetHeadProofs()[0])
+	} else if request.GetStreamClosed() && key == r.serviceKey {
+		s.acceptClosureNotice(st)
 	} else {
 		proofs, err = st.mergeProofs(request.GetHeadProofs())
 	}
@@ -233,20 +238,29 @@ func (s *Server) startStoredExchangesLocked() {
 }
 
 func (s *Server) runStoredExchange(id protocol.StreamID, record runRecord) {
-	var encoded *apiv1.StreamRoute
+	var open *apiv1.StreamRoute
+	var closed *apiv1.Stream
 	s.retryUntilDone(func() bool {
 		var err error
-		encoded, err = s.config.GetRoute(s.ctx, id)
+		if open, err = s.config.GetRoute(s.ctx, id); open == nil && err == nil {
+			closed, err = s.config.GetStream(s.ctx, id)
+		}
 		return err == nil
 	})
-	if current, err := s.decodeRoute(encoded); err != nil { // A closed stream has no keys, and its subscribers ask for the record.
-		_ = retry.Sleep(s.ctx, wire.GetRetentionTime(s.config.EpochLength)) // The record then stays in the file.
-	} else {
+	retentionEnd := time.Now().Add(wire.GetRetentionTime(s.config.EpochLength))
+	encoded := open
+	if last := closed.GetLastRoute(); last != nil {
+		encoded, last.RouteVersion = last, record.RouteVersion // listLastPeers compares it with the closed record.
+	}
+	if current, err := s.decodeRoute(encoded); err == nil {
 		detached := newStream(s, current)
-		detached.isClosed = true
+		detached.isClosed, detached.unassignedAt = true, s.config.Now()
 		if _, err := detached.mergeProofs(record.listProofs()); err == nil {
 			detached.runExchange()
 		}
+	}
+	if open == nil { // The subscribers of a closed stream ask for the record.
+		_ = retry.Sleep(s.ctx, time.Until(retentionEnd)) // The record then stays in the file.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -248,6 +248,9 @@ func TestRelayIsAWitnessOnlyWhileItHasCarriedTheStreamSinceAPublishersFrame(t *t
 func (f *fixture) replacePublisherKey() {
 	f.publisherKey = identity.GenerateKey()
 	f.updateRoute(func(route *apiv1.StreamRoute) {
+		if len(route.PreviousPublisherKey) > 0 {
+			route.EarlierPublisherKeys = append(route.EarlierPublisherKeys, route.PreviousPublisherKey)
+		}
 		route.PreviousPublisherKey, route.PublisherKey = route.PublisherKey, f.publisherKey.Public().Bytes()
 	})
 }

@@ -20,6 +20,7 @@ type route struct {
 	publisherKey, serviceKey identity.PublicKey
 	// verifier accepts only publisherKey, because a replaced key may have leaked. backlogVerifier accepts that one too.
 	verifier, backlogVerifier *wire.Verifier
+	earlierKeys               wire.EarlierKeys
 	// tickets accepts only serviceKey.
 	tickets ticket.Stream
 	// The connections that previousServiceKey admitted stay open until previousServiceKeyExpiry.
@@ -37,6 +38,7 @@ func (s *Server) decodeRoute(encoded *apiv1.StreamRoute) (*route, error) {
 	previousPublisherKey, _ := identity.NewPublicKey(encoded.GetPreviousPublisherKey()) // An absent key is zero.
 	r.verifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, identity.PublicKey{})
 	r.backlogVerifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, previousPublisherKey)
+	r.earlierKeys = wire.NewEarlierKeys(s.config.Network, r.tickets.Scope, r.tickets.ID, encoded.GetEarlierPublisherKeys())
 	r.previousServiceKey, _ = identity.NewPublicKey(encoded.GetPreviousServiceKey())
 	return r, nil
 }
@@ -137,7 +139,7 @@ func (s *Server) applyRoutes(routes []*apiv1.StreamRoute, isFromLedger bool) {
 	for id, st := range s.streams {
 		if r := assigned[id]; r != nil && !st.canContinue(r) {
 			s.removeStreamLocked(st, now)
-			s.streams[id] = newStream(s, r)
+			s.streams[id] = st.newSuccessor(r, now)
 		} else {
 			st.setRoute(r, now)
 		}
@@ -162,6 +164,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 		if st.unassignedAt.IsZero() {
 			st.unassignedAt = now
 		}
+		st.closureNoticeAt = 0
 		return
 	}
 	current := st.route.Load()
@@ -175,7 +178,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 			st.hasHeardPublisher, st.isWitness = false, false
 		}
 	}
-	if st.isClosed {
+	if st.isClosed && st.closureNoticeAt == 0 {
 		st.hasHeardPublisher, st.isWitness, st.maxRelayCount = false, false, 0
 	} else if st.maxRelayCount > 0 {
 		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
@@ -184,7 +187,9 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	if updated.mayHaveOtherRelays(current) {
 		st.requestExchangeLocked()
 	}
-	st.unassignedAt, st.isClosed = time.Time{}, false
+	if st.closureNoticeAt == 0 {
+		st.unassignedAt, st.isClosed = time.Time{}, false
+	}
 	if updated.publisherKey != current.publisherKey {
 		st.replacePublisherKeyLocked()
 		st.recordBacklogLocked(now) // Each subscriber discards the new key's batches until its next grant.
@@ -194,7 +199,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 func (s *Server) removeExpiredStream(st *stream, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// Only SetRoutes writes unassignedAt, and it holds Server.mutex.
+	// Every writer of unassignedAt holds Server.mutex.
 	if s.streams[st.id] == st && !st.unassignedAt.IsZero() {
 		s.removeStreamLocked(st, now)
 	}

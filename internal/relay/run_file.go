@@ -41,6 +41,8 @@ type runRecord struct {
 	NeedsExchange bool     `json:"needs_exchange,omitempty"`
 	// MayHaveForgotten is StreamAck.may_have_forgotten.
 	MayHaveForgotten bool `json:"may_have_forgotten,omitempty"`
+	// ClosureNoticeAt is stream.closureNoticeAt.
+	ClosureNoticeAt protocol.Timestamp `json:"closure_notice_at_ms,omitempty"`
 }
 
 func (r runRecord) listProofs() [][]byte {
@@ -58,6 +60,7 @@ type runState struct {
 	maxRelayCount                   int
 	branchVersion                   uint64
 	needsExchange, mayHaveForgotten bool
+	closureNoticeAt                 protocol.Timestamp
 }
 
 // runFile is the state of Config.RunFile.
@@ -126,8 +129,15 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 		return st
 	}
 	delete(s.runFile.loaded, st.id)
+	if record.ClosureNoticeAt != 0 {
+		st.unassignedAt, st.isClosed, st.closureNoticeAt, s.noticedStreams[st.id] = now, true, record.ClosureNoticeAt, st
+	}
+	needsExchange := record.NeedsExchange || assigned.GetRouteVersion() != record.RouteVersion
 	header, err := assigned.backlogVerifier.VerifyProof(record.Proof)
 	if err != nil { // The publisher key was replaced twice, or a restored ledger reuses the stream ID.
+		if st.restoreBranchesLocked(record.listProofs(), now); needsExchange {
+			st.requestExchangeLocked()
+		}
 		return st
 	}
 	if header.Type == wire.TypeRunEnd {
@@ -140,14 +150,10 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 		st.replacePublisherKeyLocked()
 	}
 	st.isWitness, st.maxRelayCount = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, record.MaxRelayCount
-	for _, proof := range record.Branches {
-		verified, _ := assigned.backlogVerifier.VerifyProof(proof) // A zero Header is no branch.
-		st.insertBranchLocked(branch{header: verified, proof: proof})
-	}
-	st.scheduleAnnouncementsLocked(now)
+	st.restoreBranchesLocked(record.Branches, now)
 	st.addBranchLocked(record.Proof)
 	st.stored = st.getRunStateLocked()
-	if record.NeedsExchange || assigned.GetRouteVersion() != record.RouteVersion {
+	if needsExchange {
 		st.requestExchangeLocked()
 	}
 	return st
@@ -156,6 +162,7 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 func (st *stream) getRunStateLocked() runState {
 	state := runState{run: st.log.GetRun(), hasEnded: st.log.HasRunEnded(), routeVersion: st.route.Load().GetRouteVersion()}
 	state.branchVersion, state.needsExchange, state.mayHaveForgotten = st.branches.version, st.exchange.isRunning, st.mayHaveForgotten
+	state.closureNoticeAt = st.closureNoticeAt
 	if !st.isClosed && st.log.IsHeadProven() && (state.hasEnded || state.run == wire.Run{}) {
 		state.isWitness, state.maxRelayCount = st.isWitness, st.maxRelayCount
 	}
@@ -248,6 +255,7 @@ func (s *Server) collectRuns() (runFileContent, map[*stream]runState) {
 		states[st], content.Streams[id] = state, runRecord{
 			Proof: st.log.ProveRun(), MaxRelayCount: state.maxRelayCount, IsWitness: state.isWitness, RouteVersion: state.routeVersion,
 			Branches: st.branches.listProofs(), NeedsExchange: state.needsExchange, MayHaveForgotten: state.mayHaveForgotten,
+			ClosureNoticeAt: state.closureNoticeAt,
 		}
 		st.mutex.Unlock()
 	}

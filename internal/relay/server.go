@@ -59,7 +59,9 @@ type Server struct {
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex
 	// streams includes the streams that are draining.
-	streams          map[protocol.StreamID]*stream
+	streams map[protocol.StreamID]*stream
+	// noticedStreams includes every stream with a closureNoticeAt.
+	noticedStreams   map[protocol.StreamID]*stream
 	subscribers      *admission.Capacity[*subscriber]
 	declaredCapacity int
 	// hasRoutes is set by the first SetRoutes.
@@ -76,16 +78,17 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
 	s := &Server{
-		config:        config,
-		nodeKey:       config.Key.Public(),
-		lossReports:   make(chan LossReport, maxQueuedLossReports),
-		ringLimiter:   rate.NewLimiter(followRate, 4*followRate),
-		followLimiter: rate.NewLimiter(followRate, 4*followRate),
-		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
-		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
-		streams:       make(map[protocol.StreamID]*stream),
-		subscribers:   admission.NewCapacity[*subscriber](),
-		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
+		config:         config,
+		nodeKey:        config.Key.Public(),
+		lossReports:    make(chan LossReport, maxQueuedLossReports),
+		ringLimiter:    rate.NewLimiter(followRate, 4*followRate),
+		followLimiter:  rate.NewLimiter(followRate, 4*followRate),
+		fillLimiter:    rate.NewLimiter(followRate, 4*followRate),
+		replayLimiter:  rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
+		streams:        make(map[protocol.StreamID]*stream),
+		noticedStreams: make(map[protocol.StreamID]*stream),
+		subscribers:    admission.NewCapacity[*subscriber](),
+		probes:         admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
 	}
 	s.exchangeLimiter = rate.NewLimiter(followRate, 4*followRate)
 	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.

@@ -83,6 +83,8 @@ type stream struct {
 	// unassignedAt is when the stream left the routes, or zero. isClosed follows after drainDelay, and ends the log.
 	unassignedAt time.Time
 	isClosed     bool
+	// closureNoticeAt is 0 unless only the sponsor has stated the closure, at that time.
+	closureNoticeAt protocol.Timestamp
 	// isRemoved is set when the stream leaves Server.streams.
 	isRemoved atomic.Bool
 }
@@ -230,7 +232,7 @@ func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.checkFollowerLocked(now)
 	st.checkPeerRingLocked(now)
 	st.checkFillerLocked(now)
-	return !st.exchange.isRunning && st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
+	return !st.exchange.isRunning && st.closureNoticeAt == 0 && st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
 }
 
 func (st *stream) isUnassignedForLocked(duration time.Duration, now time.Time) bool {

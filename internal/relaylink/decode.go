@@ -63,7 +63,7 @@ func (l *Link) emitClosed(ctx context.Context, cause error) {
 		header, err := l.config.Verifier.VerifyProof(closeError.HeadProof)
 		event.Header, event.IsUnassigned = header, closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 		event.IsFinal = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain
-		event.Branches = verifyProofs(l.config.Verifier, closeError.BranchProofs...)
+		event.Branches = verifyProofs(l.config.Verifier, l.config.EarlierKeys, closeError.BranchProofs...)
 	}
 	l.config.HandleEvent(event)
 }
@@ -74,9 +74,9 @@ func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
 	event := subscribercore.LinkEvent{
 		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
 		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), IsUnauthenticated: !l.connection.IsAuthenticated(),
-		Branches: verifyProofs(l.config.Verifier, ack.GetBranchProofs()...),
+		Branches: verifyProofs(l.config.Verifier, l.config.EarlierKeys, ack.GetBranchProofs()...),
 	}
-	if batches := verifyProofs(l.config.Verifier, ack.GetAfterProof()); len(batches) > 0 {
+	if batches := verifyProofs(l.config.Verifier, nil, ack.GetAfterProof()); len(batches) > 0 {
 		event.AfterBatch = &batches[0]
 	}
 	l.config.HandleEvent(event)
@@ -108,7 +108,7 @@ func (l *Link) handleFrame(frame wire.Frame) error {
 			l.sendControl(wire.TypeReceipt, receipt)
 		}
 	default:
-		event, err := decodeEvent(frame, l.config.Verifier)
+		event, err := decodeEvent(frame, l.config.Verifier, l.config.EarlierKeys)
 		if err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (l *Link) handleFrame(frame wire.Frame) error {
 	return nil
 }
 
-func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.LinkEvent, err error) {
+func decodeEvent(frame wire.Frame, verifier Verifier, earlierKeys wire.EarlierKeys) (event subscribercore.LinkEvent, err error) {
 	switch frame.Type() {
 	case wire.TypeBatch, wire.TypeHeartbeat, wire.TypeRunEnd:
 		event.Kind, event.Frame = subscribercore.LinkFrame, frame
@@ -139,7 +139,7 @@ func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.Link
 		var status apiv1.Status
 		err = frame.DecodeControl(&status)
 		event.Kind, event.IsStalled = subscribercore.LinkStatus, status.GetStalled()
-		event.Branches = verifyProofs(verifier, status.GetBranchProof())
+		event.Branches = verifyProofs(verifier, earlierKeys, status.GetBranchProof())
 	case wire.TypePong:
 		var pong apiv1.Pong
 		err = frame.DecodeControl(&pong)
@@ -151,9 +151,13 @@ func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.Link
 }
 
 // verifyProofs omits an invalid proof without a fault, because the relay's view of the publisher key may differ.
-func verifyProofs(verifier Verifier, proofs ...[]byte) (headers []wire.Header) {
+func verifyProofs(verifier Verifier, earlierKeys wire.EarlierKeys, proofs ...[]byte) (headers []wire.Header) {
 	for _, proof := range proofs[:min(len(proofs), wire.MaxBranchCount+1)] {
-		if header, _ := verifier.VerifyProof(proof); header.RunID != 0 {
+		header, err := verifier.VerifyProof(proof)
+		if err != nil {
+			header, _ = earlierKeys.VerifyBranch(proof)
+		}
+		if header.RunID != 0 {
 			headers = append(headers, header)
 		}
 	}

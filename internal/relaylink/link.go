@@ -36,6 +36,8 @@ type Config struct {
 	Ticket   *apiv1.Ticket
 	Mode     subscribercore.Mode
 	Verifier Verifier
+	// EarlierKeys verifies the branches that Verifier does not.
+	EarlierKeys wire.EarlierKeys
 	// IsRedundant is Subscribe.redundant.
 	IsRedundant bool
 	// RunProof, when set, shows the relay the highest run that the caller has seen.

@@ -115,6 +115,7 @@ func (n *Node) followLedger(ctx context.Context, config Config) {
 		} else if previous == nil || previous.IsCached() || len(changed)+len(removed) > 0 {
 			n.Server.SetRoutes(slices.Collect(maps.Values(snapshot.Routes)))
 		}
+		n.Server.SetLedgerTime(protocol.Timestamp(snapshot.Status.GetTimeMs()))
 		standing.logChanges(ctx, snapshot)
 		if previous == nil && config.OnReady != nil {
 			config.OnReady(n)

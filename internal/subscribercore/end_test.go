@@ -1,14 +1,12 @@
 package subscribercore
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -53,24 +51,6 @@ func (m *model) requireUnknownEnd() {
 // forgetBatchesAfter leaves the reachable relays with nothing after the batch earlier.
 func (m *model) forgetBatchesAfter(earlier wire.Header) {
 	m.batches, m.latest = m.listBatches(0, earlier.FirstSequence), earlier
-}
-
-func TestClosureThatOnlyTheIssuerKnowsEndsWithoutAGap(t *testing.T) {
-	m := newModel(t, 1, 5)
-	m.subscribe(Config{})
-	m.publishBatches(3, time.Second)
-	m.stopPublisher(false)
-	m.sendFinalRoute()
-	m.advance(3 * drainTimeout) // The ledger is down.
-	m.leaveStream(m.relays, m.latest)
-	m.advance(drainTimeout)
-	m.requireDelivery()
-	require.Len(t, m.listActions(ActionEnd), 1)
-	var violation error
-	if gapCount := len(m.listActions(ActionGap)); gapCount > 0 {
-		violation = fmt.Errorf("gap count is %d, expected 0", gapCount)
-	}
-	expectedfailure.Require(t, "closure-before-ledger-outage-gives-gap", violation)
 }
 
 func TestEndScenarios(t *testing.T) {

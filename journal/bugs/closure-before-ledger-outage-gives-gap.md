@@ -1,6 +1,6 @@
 # A closure just before a ledger outage ends with a possible gap
 
-Status: open
+Status: fixed
 
 **Found by.** The history checker's `gaps`, on seed 626921849 with 50 faults.
 
@@ -10,9 +10,17 @@ Status: open
 Two did so 12 s after the closure, when all five relays were running.
 
 **Cause.** The issuer knew of the closure. A relay proves the end only once its own view shows it, and `maintainDrain` gives up after 10 s without an answer.
-That the relays had missed the closure is inferred from that delay; their logs do not state it.
+Relays that are cut off from the ledger just before a closure gave the same gap on real processes.
 
-**Rejected options.** None was built. A relay that still carries the stream can confirm a message, so its head proves no end. Waiting for it would keep the subscription open
-[until the ledger returns](closed-stream-waits-for-ledger.md). A fix needs a statement of the closure that a relay can verify without the ledger.
+**Fix.** With a last grant the issuer tells each relay of the closure, on a connection that its service key authenticates (`ProofExchange.stream_closed`). The relay drains
+the stream as at any closure, and stores the notice. The notice is void once the relay's view has a later round that still lists the stream, so neither a restore of the
+ledger nor a false notice stops a stream for longer. Subscribers are unchanged.
 
-**Test.** `TestClosureThatOnlyTheIssuerKnowsEndsWithoutAGap` in internal/subscribercore is an expected failure. `gaps` still reports it.
+**Rejected on paper.** A relay that still carries the stream can confirm a message, so its head proves no end. Waiting for it would keep the subscription open
+[until the ledger returns](closed-stream-waits-for-ledger.md). A statement that subscribers carry would change both of them, and need a signature of its own.
+
+**Cost.** Each issuer that gives a last grant dials each of the stream's relays once. The thief of a service key can interrupt the sponsor's streams until the key is
+replaced. The gap remains if the issuer reaches no majority of the relays, or has a service key that they do not know.
+
+**Test.** `TestClosureThatOnlyTheIssuerKnowsEndsWithoutAGap` and its browser version in test/datapath, and internal/relay/closure_notice_test.go. The test of that name in
+internal/subscribercore had no issuer, and is removed.

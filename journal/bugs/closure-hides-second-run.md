@@ -18,7 +18,7 @@ prove the end. That head never reaches `acceptBranch`.
 
 **Fix.** A relay's last answer has all its branches, and both subscribers check those and its head. A restarted relay answers from its run file, which keeps a
 closed stream's record for the retention time. A relay that has missed the last route exchanges with the peers that it knows, because subscribers may not ask it.
-That fails if [none of them is on the last route](lasting-partition-hides-second-run.md).
+Under rules 3 it [asks the ledger for the last relays](lasting-partition-hides-second-run.md) instead.
 
 **Considered on paper.** An exchange after every closure takes n² dials for each stream, and ends after most subscriptions have.
 

@@ -27,7 +27,7 @@ A consumer that exits before it, and resumes after a later message, never gets t
 Polling was the first fix, and was incomplete: a closure ends the polls, and a live backup is never polled.
 
 **Cost.** One more field in `SetMode`. Up to one handshake with each backup for a resume whose primary lacks the message. A frozen backup delays the
-next poll by its timeout, and a consumer that exits meanwhile is the fourth case of [lasting-partition-hides-second-run](lasting-partition-hides-second-run.md).
+next poll by its timeout, and [deliveries wait meanwhile](lasting-partition-hides-second-run.md) if a branch may be owed.
 
 **Test.** The scenarios `branch_after_a_message_that_only_a_backup_retains`, `resume_is_dated_at_the_closure`, `resume_is_dated_by_a_live_backup` and
 `resume_without_a_date_polls_each_backup_once`, in both subscribers. The script on real processes passed with and without the restart.

@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
 // blockPage stops the page's event loop while action runs, as a browser freezes a background tab.
@@ -110,4 +113,14 @@ func TestBrowserDenialAfterAClosureEndsTheSubscriptionAsDenied(t *testing.T) {
 	p.runScript("readSubscription()")
 	p.waitUntil("window.endReason")
 	require.Regexp(t, "^denied", evaluateScript[string](p, "endReason"))
+}
+
+func TestBrowserEndsWithoutAGapIfOnlyTheIssuerKnowsOfTheClosure(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, lateDenialOptions)) // Only a renewal shows the closure.
+	p.publishToAllRelays(1, 8)
+	p.startReading(nil)
+	p.exchangeBatches(1)
+	p.waitForIssuers()
+	p.ledger.Submit(p.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(p.stream)}))
+	p.requireStreamEnd()
 }

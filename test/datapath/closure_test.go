@@ -224,3 +224,13 @@ func TestServiceKeyThatFollowsTheClosureLeavesASubscriptionItsTicket(t *testing.
 	reconnect()
 	n.requireMessages(subscription, payloads)
 }
+
+func TestClosureThatOnlyTheIssuerKnowsEndsWithoutAGap(t *testing.T) {
+	n := startNetwork(t, lateDenialOptions) // Only a renewal shows the closure.
+	n.publishToAllRelays(1, 8)
+	subscription, _ := n.subscribe()
+	n.requireMessages(subscription, n.publishToAllRelays(3, 8))
+	n.waitForIssuers()
+	n.ledger.Submit(n.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(n.stream)}))
+	n.requireEnd(subscription)
+}

@@ -80,7 +80,11 @@ func (s *service) GetStream(ctx context.Context, request *apiv1.GetStreamRequest
 		if err != nil {
 			return nil, err
 		}
-		return requireFound(figures.GetStream(ledger, id), "stream %d", id)
+		record := figures.GetStream(ledger, id)
+		if record != nil {
+			record.LastRoute = ledger.GetLastRoute(id)
+		}
+		return requireFound(record, "stream %d", id)
 	})
 }
 

@@ -191,6 +191,18 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 	if found == nil || !found.isOpen() {
 		return nil
 	}
+	return s.newRoute(found, found.Record.RelayIds)
+}
+
+// GetLastRoute returns nil unless the stream has closed under rules 3. The route has the version of the closed record.
+func (s *State) GetLastRoute(id protocol.StreamID) *apiv1.StreamRoute {
+	if found := lookUp(s.streams, id); found != nil && len(found.LastRelayIds) > 0 {
+		return s.newRoute(found, found.LastRelayIds)
+	}
+	return nil
+}
+
+func (s *State) newRoute(found *stream, relayIDs []uint32) *apiv1.StreamRoute {
 	record, owner := found.Record, lookUp(s.sponsors, found.Record.SponsorId)
 	route := &apiv1.StreamRoute{
 		StreamId:      record.Id,
@@ -201,7 +213,7 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 		IssuerAddress: owner.getIssuerAddress(record.Id),
 		DeadlineMs:    record.Settings.DeadlineMs,
 		RouteVersion:  record.RouteVersion,
-		Relays:        make([]*apiv1.RelayEndpoint, len(record.RelayIds)),
+		Relays:        make([]*apiv1.RelayEndpoint, len(relayIDs)),
 
 		SponsorKey:            slices.Clone(owner.Key),
 		ServiceKeyEndorsement: slices.Clone(owner.Services.GetEndorsement()),
@@ -212,7 +224,11 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 		DeclaredMessagesPerS:  record.Settings.DeclaredMessagesPerS,
 		KeyChange:             found.KeyChange.CloneVT(),
 	}
-	for position, relayID := range record.RelayIds {
+	previousIndex := max(0, len(found.FormerPublisherKeys)-1)
+	for _, key := range found.FormerPublisherKeys[max(0, previousIndex-protocol.MaxEarlierKeyCount):previousIndex] {
+		route.EarlierPublisherKeys = append(route.EarlierPublisherKeys, slices.Clone(key))
+	}
+	for position, relayID := range relayIDs {
 		route.Relays[position] = newEndpoint(lookUp(s.relays, relayID))
 	}
 	return route

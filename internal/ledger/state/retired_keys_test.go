@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 func submitNodeKey(network *statetest.Network, key identity.PrivateKey) apiv1.RejectionCode {
@@ -59,5 +62,28 @@ func TestLedgerMemberCannotBeReplacedUnderItsOwnKey(t *testing.T) {
 		change := &apiv1.ChangeLedgerMembers{Add: genesis.NewMember(2, memberKey, "a:1", "a:2"), RemoveId: 1}
 		transaction.ApproveMemberChange(change, network.GetNetworkID(), memberKey)
 		return network.Submit(admin, change).RejectionCode == transaction.Conflict
+	})
+}
+
+func TestRouteHasTheLastEarlierPublisherKeys(t *testing.T) {
+	network := launchNetworkWithRules(t, 3, 5, largeStake, newOrder("quotes", 5, 500, 5000))
+	keys := [][]byte{publisher.Public().Bytes()}
+	for index := range protocol.MaxEarlierKeyCount + 3 {
+		key := statetest.DeriveKey(fmt.Sprint("publisher ", index))
+		require.Zero(t, submitPublisherKey(network, key))
+		keys = append(keys, key.Public().Bytes())
+		require.ElementsMatch(t, keys[max(0, index-protocol.MaxEarlierKeyCount):index], network.GetStreamRoute(1).GetEarlierPublisherKeys())
+	}
+}
+
+func TestClosedStreamKeepsItsLastRelays(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		network.CreateStreams(newOrder("quotes", 5, 500, 5000))
+		network.Launch()
+		open := network.GetStreamRoute(1)
+		require.Nil(t, network.GetLastRoute(1))
+		network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+		network.AdvanceEpochs(2)
+		return slices.EqualFunc(open.GetRelays(), forkNetwork(t, network).GetLastRoute(1).GetRelays(), (*apiv1.RelayEndpoint).EqualVT)
 	})
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
@@ -159,6 +161,9 @@ func (s *State) closeStreams(signer identity.PublicKey, streamIDs []uint32) (clo
 // stopStream takes effect at once. The deposit stays until the settlement has paid for the time served.
 func (s *State) stopStream(closed *stream) {
 	record := closed.Record
+	if s.rules.keepsLastRelays {
+		closed.LastRelayIds = slices.Clone(record.RelayIds)
+	}
 	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--
 	s.setTraffic(closed, record.MessagesPerEpoch, nil)

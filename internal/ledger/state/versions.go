@@ -62,6 +62,8 @@ type ruleSet struct {
 	ignoresReusedBatchIDs bool
 	// datesServiceKeys records when a service key was replaced, which tells an issuer whether a closed stream ever had it.
 	datesServiceKeys bool
+	// keepsLastRelays stores a closed stream's relays, to which those of an earlier route show their runs.
+	keepsLastRelays bool
 	// excusesOverload withholds no pay for subscribers that a relay refuses because several sponsors exceed its capacity.
 	excusesOverload bool
 	// listsUnpaidRelays names, in a charge, the relays that an empty deposit paid nothing.
@@ -159,6 +161,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.sumsIssuerAudiences = true
 		rules.ignoresReusedBatchIDs = true
 		rules.datesServiceKeys = true
+		rules.keepsLastRelays = true
 		rules.excusesOverload = true
 		rules.listsUnpaidRelays = true
 		rules.pricesServiceByEpoch = true

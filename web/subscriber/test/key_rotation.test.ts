@@ -12,7 +12,7 @@ import { frameHeaderSize, InvalidFrameError } from "../src/wire/frame.js";
 import { ciphertextOffset, streamOffset } from "../src/wire/header.js";
 import { encodeSignedBytes, SubscriberKey } from "../src/wire/identity.js";
 import { createStream, encodeGrantKeys, encodeTicket } from "../src/wire/ticket.js";
-import { Verifier } from "../src/wire/verifier.js";
+import { createHeadProof, Verifier } from "../src/wire/verifier.js";
 
 const networkId = new Uint8Array(32);
 const stream = await createStream(networkId, create(StreamRouteSchema));
@@ -65,4 +65,28 @@ test("an early grant keeps the ticket until it is due or its service key is repl
   first.message.renewAtMs = 1n;
   assert.equal(early.inheritTicket(first)?.ticket, first.ticket);
   assert.equal((await issueGrant(newKey, sponsorKey, 2n)).inheritTicket(first), undefined);
+});
+
+test("a publisher key that was replaced twice verifies a branch only if the subscription has had it", async () => {
+  const wire = JSON.parse(readFileSync("../../test/formats/testdata/wire-v2.json", "utf8"));
+  const keys = await Promise.all([0, 1, 2, 3].map(() => SubscriberKey.generate()));
+  const scoped = await createStream(networkId, create(StreamRouteSchema, { streamId: wire.stream_id }));
+  const ticket = create(TicketSchema, { streamId: scoped.id });
+  ticket.signature = await oldKey.signBytes(encodeTicket(scoped, ticket));
+  function decodeGrant(keyIndex: number, previous?: Grant): Promise<Grant> {
+    const route = { streamId: scoped.id, serviceKey: oldKey.publicKey, publisherKey: keys[keyIndex]!.publicKey, previousPublisherKey: keys[keyIndex - 1]!.publicKey, relays: [{}] };
+    return Grant.decode(create(GrantSchema, { networkId, epochMs: 1n, route, ticket }), 0, previous);
+  }
+  async function signProof(key: SubscriberKey): Promise<Uint8Array> {
+    const frame = Uint8Array.from(Buffer.from(wire.frames.second_batch.frame, "hex"));
+    const fields = [frame.subarray(0, 1), frame.subarray(streamOffset, ciphertextOffset), await hashBytes(frame.subarray(ciphertextOffset))];
+    frame.set(await key.signBytes(encodeSignedBytes("stream-frame", networkId, scoped.scope, ...fields)), frameHeaderSize);
+    return createHeadProof(frame);
+  }
+  const first = await decodeGrant(1);
+  for (const { verifier } of [await decodeGrant(3, first), await decodeGrant(3, await decodeGrant(2, first))]) {
+    assert.equal((await verifier.verifyBranch(await signProof(keys[0]!))).runId, 0n);
+    assert.equal((await verifier.verifyBranch(await signProof(keys[1]!))).hasReplacedKey, true);
+    await assert.rejects(verifier.verifyProof(await signProof(keys[1]!)), InvalidFrameError);
+  }
 });

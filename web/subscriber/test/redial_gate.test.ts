@@ -97,3 +97,30 @@ test("thirty sockets of a dead relay cost one failed handshake, and all open aft
   await dialSockets();
   assert.deepEqual(counts, { opened: 60, failed: 1 });
 });
+
+test("a proxy that drops HEAD gets one probe at a time, and a handshake within the length of the outage", async () => {
+  let now = 0;
+  let pendingCount = 0;
+  const gate = new RedialGate(
+    async (url) => {
+      if (url === "other") return true;
+      assert.equal(++pendingCount, 1);
+      await runPendingTasks();
+      pendingCount--;
+      now += 5 * second;
+      return undefined;
+    },
+    () => now,
+  );
+  gate.recordOpen("other");
+  await runPendingTasks();
+  gate.recordFailure("proxied", 0);
+  gate.recordFailure("proxied", (now = 40 * second));
+  assert.ok(await Promise.race(Array.from({ length: 30 }, () => gate.admitHandshake("proxied", () => now > 80 * second))));
+  assert.equal(now, 80 * second);
+  gate.recordOpen("proxied");
+  while (pendingCount > 0) await runPendingTasks();
+  await runPendingTasks();
+  gate.recordFailure("proxied", now);
+  assert.equal(gate.needsProbe("proxied"), false);
+});

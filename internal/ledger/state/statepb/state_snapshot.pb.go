@@ -1429,8 +1429,10 @@ type StreamState struct {
 	FormerPublisherKeys [][]byte `protobuf:"bytes,15,rep,name=former_publisher_keys,json=formerPublisherKeys,proto3" json:"former_publisher_keys,omitempty"`
 	// When the sponsor last found that the publisher of an expired rate had stopped.
 	PublisherStoppedAtMs int64 `protobuf:"varint,16,opt,name=publisher_stopped_at_ms,json=publisherStoppedAtMs,proto3" json:"publisher_stopped_at_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Stream.relay_ids at the closure.
+	LastRelayIds  []uint32 `protobuf:"varint,17,rep,packed,name=last_relay_ids,json=lastRelayIds,proto3" json:"last_relay_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1566,6 +1568,13 @@ func (x *StreamState) GetPublisherStoppedAtMs() int64 {
 		return x.PublisherStoppedAtMs
 	}
 	return 0
+}
+
+func (x *StreamState) GetLastRelayIds() []uint32 {
+	if x != nil {
+		return x.LastRelayIds
+	}
+	return nil
 }
 
 // Price pays pay_per_epoch / relay_count for one position and epoch.
@@ -2480,7 +2489,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xe3\x05\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\x89\x06\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -2498,7 +2507,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12unreported_service\x18\f \x03(\v2 .streamjury.v1.UnreportedServiceR\x11unreportedService\x12,\n" +
 	"\x12carried_service_ms\x18\x0e \x01(\x03R\x10carriedServiceMs\x122\n" +
 	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\x125\n" +
-	"\x17publisher_stopped_at_ms\x18\x10 \x01(\x03R\x14publisherStoppedAtMsJ\x04\b\r\x10\x0e\"q\n" +
+	"\x17publisher_stopped_at_ms\x18\x10 \x01(\x03R\x14publisherStoppedAtMs\x12$\n" +
+	"\x0elast_relay_ids\x18\x11 \x03(\rR\flastRelayIdsJ\x04\b\r\x10\x0e\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +

@@ -10,7 +10,7 @@ const maxProofCount = 17;
 
 /** Omits an invalid proof without a fault, because the relay's view of the publisher key may differ. */
 export async function verifyProofs(verifier: Verifier, proofs: Uint8Array[]): Promise<Header[]> {
-  const headers = await Promise.all(proofs.slice(0, maxProofCount).map((proof) => verifier.verifyProof(proof).catch(() => emptyHeader)));
+  const headers = await Promise.all(proofs.slice(0, maxProofCount).map((proof) => verifier.verifyBranch(proof)));
   return headers.filter(({ runId }) => runId !== 0n);
 }
 
@@ -52,7 +52,7 @@ export async function decodeEvents(frame: Frame, verifier: Verifier, isUnauthent
 async function decodeAck(frame: Frame, verifier: Verifier, isUnauthenticated: boolean): Promise<LinkEvent[]> {
   const { headProof, afterSequence, headRestored, stalled, branchProofs, afterProof } = decodeControl(frame, SubscribeAckSchema);
   const branches = await verifyProofs(verifier, branchProofs);
-  const [afterBatch] = await verifyProofs(verifier, [afterProof]);
+  const afterBatch = afterProof.length > 0 ? await verifier.verifyProof(afterProof).catch(() => undefined) : undefined;
   const ack = { kind: LinkEventKind.Ack, header: emptyHeader, after: afterSequence, isStalled: stalled, isRestored: headRestored, isUnauthenticated, branches, afterBatch } as const;
   try {
     return [{ ...ack, header: await verifier.verifyProof(headProof) }];

@@ -11,6 +11,9 @@ import { getPositionOrder } from "../wire/relay_order.js";
 import { createStream, encodeTicket, type Stream } from "../wire/ticket.js";
 import { Verifier } from "../wire/verifier.js";
 
+/** Bounds the publisher keys before the previous one that verify branch proofs. */
+const maxEarlierKeyCount = 4;
+
 /** An issuer's well-formed grant, with its times on the monotonic clock. */
 export class Grant {
   readonly epochLength: Duration;
@@ -25,6 +28,8 @@ export class Grant {
   /** By payload key ID. */
   readonly decrypters = new Map<bigint, Decrypter>();
   readonly hasNewRelays: boolean;
+  /** The publisher keys that were replaced during the subscription, oldest first. The thief of an older one could give every later subscription a gap. */
+  private readonly replacedKeys: Uint8Array[];
   private readonly hasNewKeys: boolean;
   private readonly hasNewPublisherKey: boolean;
 
@@ -48,7 +53,12 @@ export class Grant {
     const needsNewVerifier = this.hasNewPublisherKey || isNew("previousPublisherKey");
     this.hasNewKeys = needsNewVerifier || isNew("serviceKey");
     this.hasNewRelays = route.relays.length !== previous?.route.relays.length || route.relays.some((relay, position) => !equals(RelayEndpointSchema, relay, previous.route.relays[position]!));
-    this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey);
+    this.replacedKeys = previous?.replacedKeys ?? [];
+    if (previous && this.hasNewPublisherKey) {
+      const unseenKeys = areBytesEqual(route.previousPublisherKey, previous.route.publisherKey) ? [] : [route.previousPublisherKey];
+      this.replacedKeys = [...this.replacedKeys, previous.route.publisherKey, ...unseenKeys].slice(-maxEarlierKeyCount - 1);
+    }
+    this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey, this.replacedKeys.slice(0, -1));
 
     // The issuer may no longer have the keys of a replaced secret, so they stay for the hours that this grant covers.
     const hours = new Set(message.payloadKeys.map(({ id }) => getKeyHour(id)));

@@ -23,6 +23,7 @@ export class Verifier {
     private readonly stream: Stream,
     key: Uint8Array,
     previousKey: Uint8Array,
+    private readonly earlierKeys: Uint8Array[] = [],
   ) {
     this.key = new PublicKey(key);
     this.previousKey = new PublicKey(previousKey);
@@ -38,6 +39,17 @@ export class Verifier {
     if (proof.length !== proofSize) throw new InvalidFrameError(`head proof has ${proof.length} bytes, expected ${proofSize}`);
     const frame = proof.slice();
     return this.verifySignature(decodeFields(frame), frame, frame.subarray(ciphertextOffset));
+  }
+
+  /** Also accepts the earlier keys, whose proofs can cause a possible gap and never move a head. Returns emptyHeader for an invalid proof. */
+  async verifyBranch(proof: Uint8Array): Promise<Header> {
+    const header = await this.verifyProof(proof).catch(() => undefined);
+    if (header) return header;
+    for (const key of this.earlierKeys) {
+      const earlier = await new Verifier(this.stream, key, new Uint8Array()).verifyProof(proof).catch(() => undefined);
+      if (earlier) return { ...earlier, hasReplacedKey: true };
+    }
+    return emptyHeader;
   }
 
   private async verifySignature(header: Header, frame: Frame, digest: Bytes): Promise<Header> {
