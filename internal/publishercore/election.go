@@ -46,7 +46,8 @@ type election struct {
 	// successor that knows nothing of this run still numbers above it.
 	runAt time.Time
 	// lastProof has been verified; most relays show the same one.
-	lastProof wire.HeadProof
+	lastProof               wire.HeadProof
+	hasLastProofReplacedKey bool
 	// latest is the last frame of any other run, and head the last message.
 	latest wire.Header
 	head   wire.Position
@@ -78,6 +79,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if header.RunID == s.config.RunID || header.RunID == s.getMinorityID(generation) {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.generation, feed.followsRun, feed.hasRunEnd = generation, generation >= e.claimed, header.Type == wire.TypeRunEnd
+		feed.supersededUntil = generation.GetFirstSequence() - 1
 		feed.isRunEndWitness = feed.hasRunEnd && state.GetWitness()
 		if last := feed.publishedBeforeTakeover; state.ForkEnd == nil && generation > wire.GetGeneration(last) && feed.acknowledged < last {
 			feed.discardedUntil = max(feed.discardedUntil, last) // The run came from a peer, and may hide the superseded one.
@@ -86,7 +88,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		feed.isWitness = feed.isWitness && protocol.Sequence(state.GetHead()) <= e.head.Sequence
 		return nil
 	}
-	feed.followsRun = false
+	feed.followsRun, feed.supersededUntil = false, 0
 	if !bytes.Equal(proof, e.lastProof) {
 		if header, err = e.verifier.VerifyProof(proof); err != nil {
 			return s.handleRevokedProof(feed, proof, err)
@@ -94,7 +96,10 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		if limit := wire.GetMaxGeneration(s.config.GetNetworkTime()); generation > limit {
 			return fmt.Errorf("%w: generation is %d, limit is %d", wire.ErrMalformedFrame, generation, limit)
 		}
-		e.lastProof = proof
+		e.lastProof, e.hasLastProofReplacedKey = proof, header.HasReplacedKey
+	}
+	if !e.hasLastProofReplacedKey {
+		feed.supersededUntil = (generation + 1).GetFirstSequence() - 1
 	}
 	feed.isWitness = state.GetWitness() && protocol.Sequence(state.GetHead()) <= header.GetHead().Sequence
 	isNewHead := header.GetHead().Sequence > e.head.Sequence

@@ -49,6 +49,8 @@ type feed struct {
 	resumedAfter protocol.Sequence
 	// discardedUntil bounds the messages that the relay lacks without knowing it, because it followed a higher run.
 	discardedUntil protocol.Sequence
+	// supersededUntil ends the runs that the relay's last proof supersedes. It acknowledges none of their batches.
+	supersededUntil protocol.Sequence
 	// publishedBeforeTakeover is the last message before the publisher superseded a run that the relay may have followed.
 	publishedBeforeTakeover protocol.Sequence
 	// resent is the last message that has been sent a second time, to fill a gap.
@@ -176,7 +178,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 			feed.recordProof()
 		}
 	} else if feed.state == feedAttaching {
-		feed.followsRun, feed.isWitness = false, state.GetWitness()
+		feed.followsRun, feed.isWitness, feed.supersededUntil = false, state.GetWitness(), 0
 	}
 	if feed.hasFailedAttach = err != nil; err != nil {
 		feed.state = feedAttaching
@@ -194,8 +196,8 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	}
 	if feed.followsRun {
 		feed.recordService(now)
-		s.skipEarlierRuns(feed)
 	}
+	s.skipEarlierRuns(feed)
 	if feed.followsRun && head > feed.acknowledged {
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
 	}
@@ -213,18 +215,10 @@ func (s *Stream) recordFork(feed *feed, forkEnd protocol.Sequence) {
 	}
 }
 
-// getRunStart returns the sequence number before the run that the relay follows, or 0. It acknowledges no earlier batch.
-func (f *feed) getRunStart() protocol.Sequence {
-	if !f.followsRun {
-		return 0
-	}
-	return f.generation.GetFirstSequence() - 1
-}
-
 // skipEarlierRuns passes the batches that the relay would discard. Its gap_end later requests the unconfirmed ones.
 func (s *Stream) skipEarlierRuns(feed *feed) {
-	if start := feed.getRunStart(); feed.sent < start {
-		if count := len(s.history.batches) - len(s.history.listAfter(start)); count > 0 {
+	if feed.sent < feed.supersededUntil {
+		if count := len(s.history.batches) - len(s.history.listAfter(feed.supersededUntil)); count > 0 {
 			feed.sent = max(feed.sent, s.history.batches[count-1].last)
 		}
 	}
@@ -298,7 +292,7 @@ func (s *Stream) listGapBatches(feed *feed) []retainedBatch {
 }
 
 func (s *Stream) hasWindow(feed *feed) bool {
-	return s.history.getSizeAfter(max(feed.acknowledged, feed.resumedAfter, feed.getRunStart()))-s.history.getSizeAfter(feed.sent) < maxInFlightBytes
+	return s.history.getSizeAfter(max(feed.acknowledged, feed.resumedAfter, feed.supersededUntil))-s.history.getSizeAfter(feed.sent) < maxInFlightBytes
 }
 
 func (s *Stream) needsPing(feed *feed) bool {

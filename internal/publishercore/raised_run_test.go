@@ -52,3 +52,19 @@ func TestEarlierRunFillsNoSendWindowOfARelayThatHasLeftIt(t *testing.T) {
 		p.publishConfirmed("next")
 	}
 }
+
+func TestEarlierRunFillsNoSendWindowOfARelayThatFollowsAnotherPublisher(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed(slices.Repeat([]string{strings.Repeat("x", wire.MaxPayloadSize)}, 3*maxInFlightBytes/wire.MaxPayloadSize)...)
+	p.disconnectRelays(0, 1, 2, 3, 4)
+	standby := w.startPublisher()
+	standby.Stop(errClosed)
+	p.supersedeUnknownRuns(w.now, standby.getGeneration()+1)
+	for index, stored := range w.relays[:relayCount] {
+		w.relays[index] = modelRelay{latest: stored.latest, proof: stored.proof}
+		w.relays[index].log.RaiseRun(stored.latest.GetRun(), stored.proof, protocol.NewTimestamp(w.now))
+	}
+	p.connectRelays(0, 1, 2, 3, 4)
+	p.publishConfirmed("next")
+}

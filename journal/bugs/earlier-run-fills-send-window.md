@@ -13,7 +13,7 @@ No later message was delivered or confirmed, and `publish` exited with 5, with 0
 They fill the send window (`hasWindow`), so no frame of the later run leaves. Each new `Attach` repeats this, until those batches have left the history. A subscriber's proof of the later run has the same effect.
 A relay with a subscriber recovers if a peer still has a head.
 
-**Fix.** The publisher skips the batches below the run that a relay follows, and they count toward no window. The relay's gap then requests the unconfirmed ones.
+**Fix.** The publisher skips the batches below the run that a relay follows, also if that is another publisher's, and they count toward no window. The relay's gap then requests the unconfirmed ones.
 Only exempting them from the window would replay up to 8 MiB without an acknowledgement, which a slow link would restart every 5 s.
 
-**Test.** `TestEarlierRunFillsNoSendWindowOfARelayThatHasLeftIt` in internal/publishercore.
+**Test.** `TestEarlierRunFillsNoSendWindowOfARelayThatHasLeftIt` and `TestEarlierRunFillsNoSendWindowOfARelayThatFollowsAnotherPublisher` in internal/publishercore.
