@@ -190,3 +190,28 @@ func TestDisplacedSubscribersLeaveOverfullRelaysAfterTheVacancy(t *testing.T) {
 		require.Equal(t, slots, laterSlots, "a relay at its share keeps its subscribers")
 	}
 }
+
+func TestVacancyGivesARelayNoMoreClaimantsThanItsCapacity(t *testing.T) {
+	const capacity = 20
+	table, requests := newTestAudiences(t, 1, capacity), make([]leaseRequest, 160)
+	table.routes[1].Relays[4].Capacity = 200
+	for index := range requests {
+		requests[index] = table.newRequest(1, 1000)
+		table.requireLease(requests[index])
+	}
+	table.countSubscribers(1, 0)
+	route, receipts, claimantCount := table.routes[1].CloneVT(), newReceiptTable(&apiv1.Parameters{EpochMs: 20_000}, 1), 0
+	route.Relays[4] = new(apiv1.RelayEndpoint)
+	for _, request := range requests {
+		request.route = route
+		table.requireLease(request)
+		if receipts.checkReceiptLocked(receiptID{request.subscriber, 1, streamEpoch{1, 1}}, table.audiences[1].leases[request.subscriber], route, nil) == nil {
+			claimantCount++
+		}
+	}
+	var violation error
+	if claimantCount > capacity {
+		violation = fmt.Errorf("%d subscriptions can claim against a relay with a capacity of %d", claimantCount, capacity)
+	}
+	expectedfailure.Require(t, "vacancy-overloads-small-relays", violation)
+}
