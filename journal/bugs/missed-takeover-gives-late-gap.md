@@ -19,6 +19,7 @@ first publisher then crashes.
 Only L and the crashed publisher know the difference. A batch that precedes the start has the same bytes if the publisher's clock is ahead.
 
 An independent check, by reading, upheld the argument for a relay that missed the claim, but it does not cover a standby without a message, whose claim every relay
-acknowledged. A relay could mark that branch as preceding the standby's run, so that a subscription which started in that run ignores it; that has not been tried.
+acknowledged. A relay could mark that branch as preceding the standby's run, so that a subscription which started in that run ignores it; that has not been tried. Dropping the branch at once
+would be silent for a subscriber of a third publisher on another route. Nor was it tried to let the standby name the last batch that the claim's answers show, which can give other subscriptions two gaps.
 
 **Test.** `TestBranchBeforeTheStartGivesNoGapDespiteAFastPublisherClock` in internal/subscribercore is an expected failure.
