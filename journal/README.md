@@ -120,7 +120,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
+- [In a small network a refusing relay is ejected late if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
@@ -131,7 +131,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
-- [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
@@ -398,6 +397,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
 - [A publisher's pause during a ledger outage pays a relay that was down](bugs/paused-publisher-pays-dead-relay.md)
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
+- [A refusing relay keeps its streams if the lookups of its name fail for one second in five](bugs/periodic-failed-lookups-shield-dropper.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
 - [Peers with an audit proxy never flag an unreachable relay that has a host name](bugs/proxied-peers-ignore-unreachable-relay.md)
 - [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)

@@ -116,6 +116,9 @@ func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Durat
 	} else if w.failedCount <= w.servedCount {
 		failureCount *= max(1, s.budget.capacity.messages/rules.DowntimeSeatMessages) // A larger budget buys speed.
 	}
+	if s.failedCounts[classPath]+s.failedCounts[classDeclared] > 0 {
+		share *= s.costs.getRateFactor()
+	}
 	s.focus.messagesPerEpoch, s.focus.samplesPerEpoch = share*s.budget.capacity.messages, failureCount*max(1, w.sampleCount)/w.failedCount
 	if hasFailed {
 		s.voteAt = now.Add(max(0, s.pausedUntil.Sub(now)) + age + rules.GetDowntimeWatch(epochLength))

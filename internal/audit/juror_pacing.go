@@ -14,29 +14,39 @@ type seatPacing struct {
 	// The seat samples for duration, until endsAt.
 	duration time.Duration
 	endsAt   time.Time
-	// reservedShare and chargedShare are the estimated and the actual cost of the ended samples, as parts of the budget.
-	reservedShare, chargedShare float64
+}
+
+// sampleCosts holds the estimated and the actual cost of a jury seat's ended samples, as parts of its budget.
+type sampleCosts struct{ reservedShare, chargedShare float64 }
+
+// getRateFactor converts a rate at the estimated cost into one at the actual cost, if that is lower. The estimate assumes
+// typicalRoundTrip, which is most of a brief sample of a fast stream. The factor depends only on earlier samples.
+func (c sampleCosts) getRateFactor() float64 {
+	if c.chargedShare == 0 {
+		return 1
+	}
+	return max(1, c.reservedShare/c.chargedShare)
 }
 
 // recordSampleCost counts at least the price of the sample's ticket, because the issuer enforces the budget in those prices.
 func (s *suspect) recordSampleCost(sample *Sample) {
-	if s.pacing == nil {
+	if s.policy != &jurorPolicy {
 		return
 	}
 	batchLimits, _ := ticket.ListBatchLimits(TicketOrder{window: sample.window}.GetBatchCount())
 	ticketPrice := GetTicketPrice(sample.window.countMessages(time.Second), slices.Max(batchLimits))
-	s.pacing.reservedShare += sample.reservation
-	s.pacing.chargedShare += max(s.budget.getShare(sample.cost), s.budget.getShare(newCost(ticketPrice)))
+	s.costs.reservedShare += sample.reservation
+	s.costs.chargedShare += max(s.budget.getShare(sample.cost), s.budget.getShare(newCost(ticketPrice)))
 }
 
 // getPacedRate returns the rate, in budgets per duration at the estimated cost, that spends the rest of the budget by
 // endsAt. It depends only on earlier samples, so the evidence stays valid.
 func (s *suspect) getPacedRate(now time.Time, epochLength time.Duration) float64 {
 	pacing := s.pacing
-	if pacing == nil || pacing.chargedShare == 0 || s.failedCounts[classRelay] == 0 {
+	if pacing == nil || s.costs.chargedShare == 0 || s.failedCounts[classRelay] == 0 {
 		return 0
 	}
-	remainingShare := min(s.budget.refill(now), 1-pacing.chargedShare)
+	remainingShare := min(s.budget.refill(now), 1-s.costs.chargedShare)
 	remainingTime := max(pacing.endsAt.Sub(now), 2*getRefreshInterval(epochLength)) // scheduleSuspect keeps a rate for that long.
-	return remainingShare * pacing.reservedShare / pacing.chargedShare * pacing.duration.Seconds() / remainingTime.Seconds()
+	return remainingShare * s.costs.reservedShare / s.costs.chargedShare * pacing.duration.Seconds() / remainingTime.Seconds()
 }

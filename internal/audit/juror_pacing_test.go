@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
@@ -43,4 +46,49 @@ func TestSeatAwaitsSamplesThatOutlastAShortEpoch(t *testing.T) {
 	model.sendEventAt(0, CaseUpdated{Case: record, Deadline: scriptStart.Add(2 * epochLength)})
 	ballot := model.runUntil(2*epochLength, func(*apiv1.TransactionBody) bool { return true }).GetCastVote()
 	require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding())
+}
+
+// newBriefSampleModel returns a relay whose brief samples cost under half of their estimate.
+func newBriefSampleModel(relay modelRelay, seed int) *auditModel {
+	return newAuditModel([]modelPosition{{stream: modelStream{frameInterval: 6 * time.Millisecond}, relay: relay, subscriberCount: 40}}, seed)
+}
+
+func TestSmallSeatEjectsARefusingRelayOfAFastStream(t *testing.T) {
+	requireRateBound(t, 0.03, 100, func(seed int) bool {
+		model := newBriefSampleModel(modelRelay{}, seed)
+		model.dialFailureRate, model.refusedSampleRate = 0.2, 0.5
+		ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, 250))
+		return !isEjecting || court.HasMissingRouteMark(ballot)
+	})
+}
+
+func TestFasterBriefSamplesEjectNoRelayForPermittedFaults(t *testing.T) {
+	outage := timeRange{0, testEpochLength / 4}
+	restart := timeRange{testEpochLength / 2, testEpochLength/2 + rules.GetExcusedRestart(testEpochLength)}
+	for _, seatMessages := range []uint32{250, rules.DowntimeSeatMessages} {
+		requireRateBound(t, 1.0/jurorThreshold, 100, func(seed int) bool {
+			model := newBriefSampleModel(modelRelay{outages: []timeRange{outage, restart}, refusalRate: rules.AllowedLoss}, seed)
+			record := newJuryCase(&apiv1.SamplingHint{IsTotal: true}, seatMessages)
+			record.SuspectedSinceMs = 1 // Any proof of intermittent downtime ejects.
+			_, isEjecting := model.runSeat(record)
+			return isEjecting
+		})
+	}
+}
+
+func TestSmallSeatEjectsARefusingRelayIfHalfOfItsLookupsFail(t *testing.T) {
+	const seatCount = 50
+	ejectingCount := 0
+	for seed := range seatCount {
+		model := newBriefSampleModel(modelRelay{}, seed)
+		model.dialFailureRate, model.refusedSampleRate = 0.5, 0.5
+		if ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, 250)); isEjecting && !court.HasMissingRouteMark(ballot) {
+			ejectingCount++
+		}
+	}
+	var err error
+	if 3*ejectingCount < 2*seatCount {
+		err = fmt.Errorf("%d of %d seats voted to eject, expected at least two thirds", ejectingCount, seatCount)
+	}
+	expectedfailure.Require(t, "frequent-failed-lookups-delay-ejection", err)
 }

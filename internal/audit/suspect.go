@@ -34,6 +34,7 @@ type suspect struct {
 	// pacing is set only for a seat on a jury that samples, and smallBudget only if that seat affords few samples.
 	pacing      *seatPacing
 	smallBudget *smallBudget
+	costs       sampleCosts
 
 	// suspicion and population are set only for a sentinel.
 	suspicion

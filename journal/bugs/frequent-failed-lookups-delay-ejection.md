@@ -1,4 +1,4 @@
-# In a small network a refusing relay loses most of its pay but keeps its streams if half of the lookups of its name fail
+# In a small network a refusing relay is ejected late if half of the lookups of its name fail
 
 Status: open
 
@@ -35,6 +35,9 @@ processes ejected the relay, at load averages of 17 to over 300 on 32 cores:
 The last row may be a regression, although the model showed a gain there too. It was not traced. In the two runs without the change that we inspected,
 11 and 7 seats of the deciding jury voted to eject, so this network is marginal for periodic failures as well.
 
+**Since.** Jurors [now use their whole budget](periodic-failed-lookups-shield-dropper.md) on this stream. The relay kept no pay, and was ejected in five of five runs, but only by its second jury,
+after more than three epochs. Modelled seats of 250 messages on that stream still vote to eject in only 10 of 50 runs. The repeated first dial was not tried again.
+
 What remains is thus the [size that path faults need](path-fault-droppers-stay.md), of which `status` warns.
 
-**Test.** test/reproductions/core/frequent-failed-lookups-delay-ejection.sh.
+**Test.** `TestSmallSeatEjectsARefusingRelayIfHalfOfItsLookupsFail` in internal/audit, an expected failure. It replaces a script that allowed six epochs.

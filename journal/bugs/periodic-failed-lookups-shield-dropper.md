@@ -1,6 +1,6 @@
 # A refusing relay keeps its streams if the lookups of its name fail for one second in five
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -18,7 +18,7 @@ with two verdicts of `unpaid`. It had kept 31% and 29% of five epochs' pay, with
 4. Handshakes every `T/40` took a third of the budget, although only samples showed the fault.
 5. Three handshakes in a row without a route ended the seat with a ballot that cannot eject. Any rate of failures soon produces three.
 
-**Fixed in part.**
+**First fix.**
 
 1. If only the confirming dial lacks a route, the sample dials again, up to four times and within the same deadline. It counts as routed only once such a dial has had
    a route and failed. Each dial is a link of its own, so unlike the [earlier attempt](repeated-dial-hides-missing-route.md) none hides a missing route.
@@ -31,10 +31,25 @@ A seat with few samples also uses [one penalty](jury-cannot-afford-fast-stream.m
 lookups, 4 voted to eject with changes 1 and 3, 43 with 4 and 5 too, and 50 with all. On real processes the second jury then ejected the relay. Without change 2
 and the single penalty it did so in only one of two runs.
 
-**Cost.** A relay that refuses, and then loses its name, is suspended up to `T/2` later. In this network the ejection takes over three epochs, and
-[half of the lookups](frequent-failed-lookups-delay-ejection.md) still shield the relay.
+Two runs were too few to call that fixed. On a loaded machine the relay outlasted six epochs in 4 of 10 runs, and in 3 of 7 at 5d4c705.
 
-**What remains.** Two runs were too few to call it fixed. On a loaded machine the relay outlasted six epochs in 4 of 10 runs, and in 3 of 7 at 5d4c705. In the six runs whose pay was read it kept none.
+**Remaining cause.** Jurors voted with about 60% of their budget unspent. At 160 messages/s a brief sample was estimated at 14 messages, 11 of them in flight for an assumed round trip
+of 70 ms, and cost 3 to 8. A seat that follows a hint set its rate by the estimate. It also ordered tickets for the messages in flight, which the issuer prices at 12 in place of 3.
+The modelled seats had a slow stream, and so showed neither.
 
-**Tests.** test/reproductions/core/periodic-failed-lookups-shield-dropper.sh shows the rest in some runs. The fixed part has
+**Second fix.** A brief fresh sample orders the smallest ticket. Once a hinted seat has seen downtime, its rate follows the measured cost, as it
+[already did for skips](jurors-abstain-with-unspent-budget.md). Budgets and thresholds are unchanged, and the test allows any rate that depends only on earlier samples.
+
+| | before | only the rate | only the ticket | both |
+|---|---|---|---|---|
+| Modelled seats of 250 messages on that stream that vote to eject | 29 of 50 | 69 of 100 | 52 of 100 | 96 of 100 |
+| Real runs that eject the relay, at load averages of 45 to 140 | 0 of 2 | 0 of 1 | | 6 of 6, each by its first jury |
+
+In the trials (`--divisor 10`, two runs each) no honest relay was ejected, and the same droppers were. Audit messages in the worst three epochs were 0.64% to 0.86% before, and 0.64% to 0.83% after.
+In six virtual runs of `silent-droppers` they rose from 0.82% to 0.86%.
+
+**Cost.** A relay that refuses, and then loses its name, is suspended up to `T/2` later. A brief sample ends without a result after 24 late batches, which delays the proof against a relay
+that changes from refusals to lateness. [Half of the lookups](frequent-failed-lookups-delay-ejection.md) still delay the ejection.
+
+**Tests.** `TestSmallSeatEjectsARefusingRelayOfAFastStream`, `TestFasterBriefSamplesEjectNoRelayForPermittedFaults`,
 `TestFrequentFailedLookupsShieldNoRefusingRelay` and `TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial` in internal/audit.
