@@ -130,13 +130,13 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
+- [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A shared outage stops the sentinel's samples of the relays that still run](bugs/shared-outage-stops-sentinel.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
@@ -388,7 +388,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A page with many streams stalls for most of a minute after its network returns](bugs/page-with-many-streams-reconnects-slowly.md)
 - [Pages stay with an issuer that is cut off from the ledger, so their receipts expire](bugs/pages-stay-with-issuer-without-ledger.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
-- [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [When some subscribers return to their issuer after a long partition, a relay's allowed loss counts twice](bugs/partly-expired-leases-double-loss.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
@@ -497,6 +496,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Confirmed messages are unreadable after a service key change on an empty issuer](bugs/service-key-empty-issuer.md)
 - [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
 - [One relay's many periods of service use up the publisher's free fee units, and the others go unpaid](bugs/service-reports-exceed-free-fees.md)
+- [A shared outage stops the sentinel's samples of the relays that still run](bugs/shared-outage-stops-sentinel.md)
 - [One frozen relay blocks a page's connections to all relays behind the same proxy](bugs/shared-proxy-blocks-page.md)
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [A stream that was shed once cannot regain its bandwidth from another stream](bugs/shed-stream-never-regains-bandwidth.md)

@@ -85,22 +85,13 @@ func TestSentinelTakesItsPartOfTheUnusedPanelMessagesOnce(t *testing.T) {
 	}
 }
 
-func TestSentinelLosesTheBudgetOfUnconfirmedDeliveriesOnlyInASharedOutage(t *testing.T) {
-	for name, test := range map[string]struct {
-		isSharedOutage      bool
-		confirmedDeliveries uint64
-		expectedDeduction   float64
-	}{
-		"partition":                  {true, 900_000, 885},
-		"every delivery confirmed":   {true, 1e6, 0},
-		"publisher without a ledger": {false, 0, 0},
-	} {
-		sentinel := NewSentinel(newTestConfig(), 1)
-		network := NetworkUpdated{
-			Status: &apiv1.NetworkStatus{DeliveriesPerEpoch: 1e6, SharedOutage: test.isSharedOutage}, WatchedDeliveries: 1e6, ConfirmedDeliveries: test.confirmedDeliveries,
-		}
-		sentinel.Step(scriptStart, network)
-		sentinel.Step(scriptStart.Add(testEpochLength), network)
-		require.InDelta(t, test.expectedDeduction, (1-sentinel.budget.fill)*sentinel.budget.capacity.messages, 1e-6, name)
+func TestSentinelConvictsADropperDuringASharedOutage(t *testing.T) {
+	for seed := range 5 {
+		model := newAuditModel(newPositions(1, modelRelay{skipRate: 0.12}), seed)
+		network := NetworkUpdated{WatchedDeliveries: 1_000_000, Status: &apiv1.NetworkStatus{DeliveriesPerEpoch: 1_000_000, SharedOutage: true}}
+		model.startWatcher(NewSentinel(model.newConfig(), 1), network, listTimes(testEpochLength, 2*testEpochLength, 10*time.Second))
+		// No sample finds the dropper before the reports, an epoch after the outage has begun.
+		model.observeStep = func() { model.lacksTickets = model.now < testEpochLength }
+		require.Equal(t, apiv1.Charge_CHARGE_DROPPING, model.runUntil(testWindow, isRecord).GetSubmitSentinelRecord().GetCharge(), "seed %d", seed)
 	}
 }

@@ -48,8 +48,6 @@ type NetworkUpdated struct {
 	WatchedDeliveries, UnwatchedDeliveries uint64
 	// UnansweredDeliveries is the part of a Peer's unwatched ones whose sentinels are registered, but do not answer it.
 	UnansweredDeliveries uint64
-	// ConfirmedDeliveries is the part of a Sentinel's watched ones that has a present relay and current reports.
-	ConfirmedDeliveries uint64
 	// Positions are the candidates for background audits. A Peer lists the other relays of each of its streams. A
 	// Sentinel lists each relay that serves the sponsor, once, with any Stream.
 	Positions []Position

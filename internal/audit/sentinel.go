@@ -20,8 +20,6 @@ type Sentinel struct {
 	launchedAt   time.Time
 	settledEpoch protocol.Epoch
 	epochs       map[protocol.Epoch]*epochRecord
-	// networkUpdatedAt is the time of the last NetworkUpdated.
-	networkUpdatedAt time.Time
 }
 
 // epochRecord is what the sentinel has to submit about one epoch.
@@ -51,7 +49,6 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	case NetworkUpdated:
 		s.applyNetwork(now, event)
 		s.takeUnusedMessages(now, event)
-		s.deductUnconfirmedDeliveries(now, event)
 		s.applySettlement(now, event.Status)
 	case LossReported:
 		s.budget.spendMessages(now, forwardedReportMessages)
@@ -62,19 +59,6 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	}
 	s.advanceSweep(now)
 	return s.actions
-}
-
-// deductUnconfirmedDeliveries takes back what the sentinel and the panels earn, during a shared outage, from deliveries
-// that the ledger cannot confirm. A partition stops those deliveries, and also the reports that would lower the budgets.
-// A lower capacity would only defer the spending until the partition heals, within the same window of P4.
-func (s *Sentinel) deductUnconfirmedDeliveries(now time.Time, network NetworkUpdated) {
-	const panelShare = rules.PanelBasisPoints / 10_000.0 * (100 - rules.SentinelPercent) / 100
-	if network.Status.GetSharedOutage() && !s.networkUpdatedAt.IsZero() {
-		perEpoch := (s.policy.watchedShare + panelShare) * float64(network.WatchedDeliveries-min(network.WatchedDeliveries, network.ConfirmedDeliveries))
-		epochs := now.Sub(s.networkUpdatedAt).Seconds() / s.config.EpochLength.Seconds()
-		s.budget.spendShare(now, s.budget.getShare(cost{messages: perEpoch * epochs}))
-	}
-	s.networkUpdatedAt = now
 }
 
 func (s *Sentinel) ensureEpochRecord(at time.Time) *epochRecord {

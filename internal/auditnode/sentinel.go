@@ -93,12 +93,10 @@ func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) 
 		return sum, err
 	}
 	for _, stream := range list.Streams {
-		sum.ConfirmedDeliveries += stream.GetStanding().GetDeliveriesPerEpoch()
 		for _, subscriberCount := range stream.GetSubscriberCounts() {
 			sum.WatchedDeliveries += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
 		}
 	}
-	shardCount := uint64(countOwnShards(snapshot))
-	sum.WatchedDeliveries, sum.ConfirmedDeliveries = sum.WatchedDeliveries/shardCount, sum.ConfirmedDeliveries/shardCount
+	sum.WatchedDeliveries /= uint64(countOwnShards(snapshot))
 	return sum, nil
 }

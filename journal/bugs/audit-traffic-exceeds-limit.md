@@ -26,9 +26,7 @@ conviction. As the remaining load approaches 0, the samples that are open at the
 Two other causes are fixed: [long samples](long-samples-empty-the-budget.md), and [failed ones](silent-relays-exhaust-sentinel.md) that overdrew the sentinel's
 budget at a steady load. Billed liars were not tried again.
 
-**In partitions.** A partition is a fall in load that nobody reports, and [the sentinel now allows for it](partition-keeps-audit-budget.md). On real processes
-`honest-partitions` still exceeds the limit on an overloaded machine, with 2.4% and 2.5% at load averages of 200 to 590 on 32 cores. In both runs the standby sentinel began to audit beside the
-active one, with a full budget of its own, and spent 15,000 and 24,000 messages. The sockets also carried up to a third more than the samples counted.
+**In partitions.** A partition is [a fall in load that nobody reports](partition-keeps-audit-budget.md).
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -81,7 +81,6 @@ func (w *world) updateAuditors(tick int) {
 		own := audit.NetworkUpdated{Status: watched.Status, UnwatchedDeliveries: deliveries}
 		if len(w.sentinels) > 0 && len(member.positions) > 0 {
 			watched.WatchedDeliveries, watched.Positions = watched.WatchedDeliveries+deliveries, append(watched.Positions, audit.Position{Relay: member.id})
-			watched.ConfirmedDeliveries += w.sumConfirmedDeliveries(member)
 			own.WatchedDeliveries, own.UnwatchedDeliveries = deliveries, 0
 		}
 		if member.peer != nil && (tick == 1 || (tick+int(member.id))%(traffic.TicksPerEpoch/4) == 0) {
@@ -97,8 +96,7 @@ func (w *world) updateAuditors(tick int) {
 	for _, sentinel := range w.sentinels {
 		w.stepAuditor(sentinel, audit.NetworkUpdated{
 			Status: watched.Status, WatchedDeliveries: watched.WatchedDeliveries / uint64(len(w.sentinels)),
-			ConfirmedDeliveries: watched.ConfirmedDeliveries / uint64(len(w.sentinels)),
-			Positions:           slices.DeleteFunc(slices.Clone(watched.Positions), func(listed audit.Position) bool { return w.getSentinel(listed.Relay) != sentinel }),
+			Positions: slices.DeleteFunc(slices.Clone(watched.Positions), func(listed audit.Position) bool { return w.getSentinel(listed.Relay) != sentinel }),
 		})
 	}
 }

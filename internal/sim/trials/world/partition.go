@@ -3,9 +3,7 @@ package world
 import (
 	"math"
 	"slices"
-	"time"
 
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
@@ -14,7 +12,6 @@ import (
 // and answer no dial, and their publishers send no frame and no report.
 type partition struct {
 	minoritySites []int
-	startedAt     time.Duration
 	// minorityShare is the sum of site_shares over minoritySites.
 	minorityShare float64
 	// isBrief is true if the partition ends before the ledger substitutes relays. Its deliveries then count as delayed, not lost.
@@ -25,7 +22,7 @@ type partition struct {
 func (w *world) schedulePartitions() {
 	for _, event := range w.scenario.ListOccurrences(scenario.EventPartition) {
 		interval := workload.NewEventInterval(event)
-		scheduled := partition{minoritySites: event.MinoritySites, startedAt: interval.Start, isBrief: event.DurationS.Duration() < w.epochLength/4}
+		scheduled := partition{minoritySites: event.MinoritySites, isBrief: event.DurationS.Duration() < w.epochLength/4}
 		for _, site := range event.MinoritySites {
 			scheduled.minorityShare += w.scenario.Network.SiteShares[site]
 		}
@@ -69,19 +66,4 @@ func (w *world) countReceivers(published *stream) float64 {
 	default:
 		return published.subscriberCount * (1 - w.partition.minorityShare)
 	}
-}
-
-// sumConfirmedDeliveries returns the sum of StreamStanding.deliveries_per_epoch over the positions of member. The
-// modelled publishers and issuers send no confirmations, so their reports expire only in a partition.
-func (w *world) sumConfirmedDeliveries(member *relay) (deliveries uint64) {
-	if w.ledger.GetRelay(member.id).GetAbsent() {
-		return 0
-	}
-	hasExpiredReports := w.now-w.partition.startedAt > genesis.GetReportLifetime(w.epochLength)
-	for _, held := range member.positions {
-		if !hasExpiredReports || !w.isPublisherInMinority(held.stream) {
-			deliveries += uint64(held.reportedCount) * held.stream.reportedRate
-		}
-	}
-	return deliveries
 }
