@@ -25,4 +25,7 @@ Nearly all of the excess is deliveries to the sentinel's samples. The late eject
 **Cause** (read). A sample reserves its cost at the reported mean rate. A burst ends its window after `maxBatches` frames (internal/audit/sampler.go), however many messages each holds.
 `spendShare` (internal/audit/budget.go) forgives a debt beyond `maxCheckMessages`, on the assumption that the stream's unreported deliveries pay for it. With 16 subscribers they do not.
 
+**Tried, and not kept.** A window also ended, from its second batch on, at eight times its mean messages. Audit messages were then 0.03% and 0.12% at 12% loss, and 0.55% in
+three runs at 50%. But none of those three ejected the relay, where three of five do without the limit. A sample that ends early still counts its whole exposure, so it proves less.
+
 **Test.** test/reproductions/core/bursts-overdraw-sentinel-budget.sh.
