@@ -136,7 +136,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A resumed subscription misses a hidden run if each side of a partition has a takeover](bugs/resume-skips-continued-run.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -461,6 +460,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a restore on new addresses, clients replace `members` with the dead addresses](bugs/restored-addresses-forgotten.md)
 - [A restricted sponsor's sentinel address halved the juries' budget](bugs/restricted-sentinel-cuts-budget.md)
 - [A consumer that resumes at a restarted relay gets no gap for a hidden run](bugs/resume-at-restarted-relay-hides-run.md)
+- [A resumed subscription misses a hidden run if each side of a partition has a takeover](bugs/resume-skips-continued-run.md)
 - [A resumed devnet says that it is ready, and refuses every subscription](bugs/resumed-devnet-delivers-nothing.md)
 - [A resumed leader dates a seal inside the outage](bugs/resumed-leader-seals-inside-outage.md)
 - [A replaced publisher that resumes takes the newer streams from its standby](bugs/resumed-publisher-takes-new-stream.md)

@@ -28,7 +28,8 @@ type GapError struct {
 	// The lost messages have sequence numbers above After and up to Through.
 	After, Through Sequence
 	// IsUncertain is true when the range may have had no message, as after a publisher's crash. It may also include
-	// delivered messages: a subscription's first such gap begins at 0 if a run may precede its start, unless it has AfterSequence.
+	// delivered messages: a subscription's first such gap begins at 0 if a run may precede its start, unless it has AfterSequence
+	// and no frame shows that such a run has continued.
 	IsUncertain bool
 	// IsRewind is true when the messages received above Through were signed by a publisher key that has been replaced,
 	// and may be forged. The next sequence number is below theirs.

@@ -16,6 +16,9 @@ const maxRunChanges = 1024
 type runChange struct {
 	last         wire.Position
 	skippedUntil protocol.Sequence
+	// coveredUntil is 0, or ends the possible gap of a resumed subscription. That gap omits the runs below its start, from which
+	// a later run within it may descend.
+	coveredUntil protocol.Sequence
 }
 
 // branchState finds the messages that a majority of another route may have confirmed beside the delivered runs.
@@ -36,17 +39,19 @@ func (o *orderState) recordStart() {
 }
 
 // recordRunChange precedes the head's advance to batch.
-func (o *orderState) recordRunChange(batch wire.Header) {
+func (o *orderState) recordRunChange(batch wire.Header, isResumed bool) {
 	if batch.FirstSequence <= o.head.Sequence+1 {
 		return
 	}
 	change := runChange{last: o.head, skippedUntil: batch.FirstSequence - 1}
 	if o.uncertainAfter == o.head.Sequence && o.uncertainBefore >= batch.FirstSequence {
-		change.skippedUntil = 0
+		if change.skippedUntil = 0; isResumed {
+			change.coveredUntil = batch.FirstSequence - 1
+		}
 	}
 	changes := o.branches.runChanges
 	if len(changes) == maxRunChanges {
-		changes[1] = runChange{last: changes[0].last, skippedUntil: max(changes[1].skippedUntil, getGenerationEnd(changes[1].last.Sequence))}
+		changes[1] = runChange{last: changes[0].last, skippedUntil: max(changes[1].skippedUntil, changes[1].coveredUntil, getGenerationEnd(changes[1].last.Sequence))}
 		changes = changes[1:]
 	}
 	o.branches.runChanges = append(changes, change) //nolint:gocritic // changes is runChanges without a merged element.
@@ -193,6 +198,7 @@ func (s *Subscription) checkBranches() {
 func (c runChange) hidesMessage(message wire.Position) bool {
 	isOtherRun := c.last.RunID != 0 && message.RunID != 0 && c.last.RunID != message.RunID && !c.last.RunID.IsMinority()
 	return c.last.Sequence < message.Sequence && message.Sequence <= c.skippedUntil ||
+		getGenerationEnd(c.last.Sequence) < message.Sequence && message.Sequence <= c.coveredUntil ||
 		isOtherRun && wire.GetGeneration(c.last.Sequence) == wire.GetGeneration(message.Sequence)
 }
 

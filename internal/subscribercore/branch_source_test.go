@@ -136,6 +136,18 @@ func TestBranchSourceScenarios(t *testing.T) {
 			m.requireGapBeforeDeliveries(hidden)
 			require.Empty(t, m.listActions(ActionRepair))
 		},
+		"resume_reports_the_runs_below_a_skipped_branch": func(t *testing.T, m *model) {
+			superseded, mode := m.startStandby()
+			m.subscribe(Config{Mode: mode})
+			hidden, tail := m.hideBatches(superseded), m.hideBatches(new(*m.run))
+			skipped := m.hideBatches(startRun(4, hidden.GetHead(), true))
+			m.run = startRun(5, m.latest.GetHead(), true)
+			m.publishBatches(1, time.Second)
+			m.announceBranches(tail)
+			require.Len(t, m.listActions(ActionGap), 1)
+			m.announceBranches(skipped)
+			require.Equal(t, []Action{{Kind: ActionGap, Until: getGenerationEnd(skipped.FirstSequence), IsUncertain: true}}, m.listActions(ActionGap)[1:])
+		},
 		"resume_reports_a_lower_run_that_a_later_one_continues": func(_ *testing.T, m *model) {
 			superseded, mode := m.startStandby()
 			m.subscribe(Config{Mode: mode})

@@ -116,7 +116,7 @@ func (s *Subscription) deliverBatches() {
 			break
 		}
 		if continuity != wire.Stale {
-			if order.recordRunChange(batch.header); len(order.branches.pending) > 0 {
+			if order.recordRunChange(batch.header, s.config.Mode.After > 0); len(order.branches.pending) > 0 {
 				s.checkBranches() // A consumer may exit after this batch, and resume above the branch.
 			}
 			s.emitAction(Action{Kind: ActionDeliver, Relay: batch.relay, Header: batch.header, Frame: batch.frame, After: order.head.Sequence})

@@ -52,6 +52,7 @@ a gap by replaying an old proof. Dating a resume by the start of its run repeats
 | Case | Why it remains | Test |
 |---|---|---|
 | 16 later runs are replayed to every relay, and none remembers them, as after a restart | A frame does not show whether its run is an ancestor, so a relay must remember every run or keep every proof. A statement that it has dropped one is unsigned, and would let one liar cause gaps. | `TestReplayOfUnknownRunsDisplacesNoBranch` |
+| A third run continues the hidden one, and a resumed subscription follows it but loses its first batch | Only that batch names the hidden run, so the reported gap begins above it. [A gap from 0 for every resumed consumer](resume-skips-continued-run.md) was rejected. | None; found by reading. |
 | The publisher key is replaced more than five times during the partition, or twice before rules 3 | Each further key costs a signature check for every invalid proof, and rules 2 keep only one. | None; the limit is `MaxEarlierKeyCount`. |
 
 Relays and subscribers of the second release neither send nor read the proofs.

@@ -1,6 +1,6 @@
 # A resumed subscription misses a hidden run if each side of a partition has a takeover
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients, on real processes.
 
@@ -13,4 +13,11 @@ and its standby C continues A. A standby D follows B last. After the partition t
 message only in a resumed subscription. If A was busy, its last batch used to be a branch of its own, until the fix of
 [subscription-after-takeover-gets-late-gap](subscription-after-takeover-gets-late-gap.md).
 
-**Test.** test/reproductions/clients/resume-skips-continued-run.sh.
+**Fix.** In both subscribers, a resumed subscription reports a possible gap from 0 for a branch whose whole run lies within a possible gap.
+
+**Rejected option.** Beginning its first possible gap at 0 was tried. It needs no branch, but gives every resumed consumer that range after a plain crash, which two tests forbid.
+It would also cover [a lost first batch of the continuing run](lasting-partition-hides-second-run.md).
+
+**Cost.** A second gap for a resumed subscription that has skipped a run which only a minority of the relays had.
+
+**Test.** The scenario `resume_reports_the_runs_below_a_skipped_branch` of both subscribers.

@@ -15,6 +15,8 @@ const maxRunChanges = 1024;
 interface RunChange {
   last: Position;
   skippedUntil: Sequence;
+  /** Ends the possible gap of a resumed subscription. That gap omits the runs below its start, from which a later run within it may descend. */
+  coveredUntil?: Sequence;
 }
 
 /** Finds the messages that a majority of another route may have confirmed beside the delivered runs. */
@@ -35,15 +37,15 @@ export function recordStart(order: OrderState): void {
 }
 
 /** Precedes the head's advance to batch. */
-export function recordRunChange({ head, uncertainAfter, uncertainBefore, branches: { runChanges } }: OrderState, batch: Header): void {
+export function recordRunChange({ head, uncertainAfter, uncertainBefore, branches: { runChanges } }: OrderState, batch: Header, isResumed: boolean): void {
   if (batch.firstSequence <= head.sequence + 1n) return;
   if (runChanges.length === maxRunChanges) {
     const { last } = runChanges.shift()!;
     const second = runChanges[0]!;
-    runChanges[0] = { last, skippedUntil: getHigher(second.skippedUntil, getGenerationEnd(second.last.sequence)) };
+    runChanges[0] = { last, skippedUntil: getHigher(getHigher(second.skippedUntil, second.coveredUntil ?? 0n), getGenerationEnd(second.last.sequence)) };
   }
   const isReported = uncertainAfter === head.sequence && uncertainBefore >= batch.firstSequence;
-  runChanges.push({ last: head, skippedUntil: isReported ? 0n : batch.firstSequence - 1n });
+  runChanges.push({ last: head, skippedUntil: isReported ? 0n : batch.firstSequence - 1n, coveredUntil: isReported && isResumed ? batch.firstSequence - 1n : 0n });
 }
 
 /**
@@ -150,7 +152,8 @@ export function checkBranches(core: Core): void {
 }
 
 /** Is also true if another run with the same sequence numbers was delivered, unless that was reported as a minority run. */
-function hidesMessage({ last, skippedUntil }: RunChange, message: Position): boolean {
+function hidesMessage({ last, skippedUntil, coveredUntil = 0n }: RunChange, message: Position): boolean {
+  if (getGenerationEnd(last.sequence) < message.sequence && message.sequence <= coveredUntil) return true;
   const isOtherRun = last.runId !== 0n && message.runId !== 0n && last.runId !== message.runId && !isMinorityRun(last);
   return (last.sequence < message.sequence && message.sequence <= skippedUntil) || (isOtherRun && getGeneration(last.sequence) === getGeneration(message.sequence));
 }

@@ -113,7 +113,7 @@ export function deliverBatches(core: Core): void {
     const continuity = checkContinuity(core, batch.header);
     if (continuity === "missing") break;
     if (continuity !== "stale") {
-      recordRunChange(order, batch.header);
+      recordRunChange(order, batch.header, (core.config.mode.after ?? 0n) > 0n);
       // A consumer may exit after this batch, and resume above the branch.
       if (order.branches.pending.length > 0) checkBranches(core);
       core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
