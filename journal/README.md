@@ -146,6 +146,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
 - [A large relay's vacancy overloads the small ones, and burns some of their pay](bugs/vacancy-overloads-small-relays.md)
+- [A daemon's first view takes minutes, or does not arrive, on a slow link](bugs/view-stalls-on-slow-link.md)
 
 ### Not reproduced
 
