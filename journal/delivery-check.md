@@ -29,6 +29,16 @@ With 5,000 subscriptions, a freeze stalled over 1% of the affected ones for 31 s
 [freeze-after-burst-stalls](bugs/freeze-after-burst-stalls.md). In five more runs of each, after that fix, the p99 was 1.5 to 2.0 s in all, and over 30 s in three
 of the second release. In two of the five, under 1% still stalled for 31 s, which that entry traces to a second cause.
 
+The later fixes were measured at 1a0ae0cf, in three alternating runs of the first command and of the second with `--faults kill`. No message was lost.
+
+| measure | a889453 | 1a0ae0cf |
+|---|---|---|
+| Relay, deliveries/s at p99 ≤ 10 ms | 85,900; 71,700; 103,150 | 67,400; 94,600; 80,800 |
+| Stall after a kill, p99, ms | 261; 210; 191 | 288; 208; 207 |
+| p99 of the subscriptions that the kill did not affect, ms | 26.4; 25.4; 23.3 | 31.0; 29.7; 26.3 |
+
+The first two medians are within the earlier range, so these runs cannot show a loss of under about a fifth. The last row is about 4 ms higher, which was not traced.
+
 ## The property test
 `test/datapath/random_history_test.go` draws starts, standbys, replaced publisher and service keys, moves, restarts of relays and issuers, cuts
 and closes. With the second release's code, 3 of the 12 default seeds lose a confirmed message without a gap. It also replaces relays during
@@ -46,6 +56,9 @@ ledger nodes, standbys, and replaced keys. Each subscriber's record was compared
 | Each relay, issuer, publisher and subscriber of either release, drawn at each start | 130 | 130,482 | No violation |
 | Publishers and subscribers of the second release | 123 | 119,797 | No violation |
 | Relays and the issuer of the second release | 123 | 108,859 | No violation |
+
+At cfe2ac4d an independent test ran 11 seeds with 835 faults and 840,717 deliveries to Go and Chromium subscribers, without a violation. Eight of the seeds were new.
+The other three had shown [earlier-run-fills-send-window](bugs/earlier-run-fills-send-window.md). It checked that each absent message lay in a reported gap, but not that each gap was unavoidable.
 
 A one-way partition that drops packets, and leaves a publisher and 12 subscribers with 4 of 20 relays, stalled them for at most 2.8 s. The 48 s in
 [recovery-congestion](recovery-congestion.md) came from the simulator's model, and did not occur on real TCP.
