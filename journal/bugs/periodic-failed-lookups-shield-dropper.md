@@ -43,7 +43,7 @@ The modelled seats had a slow stream, and so showed neither.
 | | before | only the rate | only the ticket | both |
 |---|---|---|---|---|
 | Modelled seats of 250 messages on that stream that vote to eject | 29 of 50 | 69 of 100 | 52 of 100 | 96 of 100 |
-| Real runs that eject the relay, at load averages of 45 to 140 | 0 of 2 | 0 of 1 | | 6 of 6, each by its first jury |
+| Real runs that eject the relay, at load averages of 35 to 140 | 0 of 2 | 0 of 1 | | 10 of 10, each by its first jury |
 
 In the trials (`--divisor 10`, two runs each) no honest relay was ejected, and the same droppers were. Audit messages in the worst three epochs were 0.64% to 0.86% before, and 0.64% to 0.83% after.
 In six virtual runs of `silent-droppers` they rose from 0.82% to 0.86%.

@@ -21,6 +21,8 @@ back, the watch would have taken it for the answer to its final Ping, and so for
 | Virtual time, 200 ms round trips, 40 runs | 0 of 91 | 89 of 91 |
 | Audit messages in the worst three epochs of those runs | 0.83% | 0.65% |
 
+On real processes all four relays were then ejected in time in three of three runs, at load averages of 130 to 190 on 32 cores. One had round trips of 200 ms.
+
 **Cost.** None.
 
 **Test.** `TestSlowHandshakeDoesNotEndASilenceWatch` in internal/audit.
