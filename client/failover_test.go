@@ -39,6 +39,8 @@ type fakeNode struct {
 	isSilent     bool
 	// isSlow makes the node respond through a slowResponseWriter.
 	isSlow bool
+	// pingInterval is the idle time before an HTTP/2 ping; 0 for none.
+	pingInterval time.Duration
 }
 
 func (n fakeNode) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
@@ -69,6 +71,10 @@ func (n fakeNode) Export(_ context.Context, _ *apiv1.ExportRequest, stream *conn
 
 // newClient returns a client that tries the first node first.
 func newClient(t *testing.T, nodes ...fakeNode) *client.Client {
+	return newClientWithDial(t, nil, nodes...)
+}
+
+func newClientWithDial(t *testing.T, dial transport.DialFunc, nodes ...fakeNode) *client.Client {
 	initial := &apiv1.Genesis{Parameters: genesis.NewParameters(time.Minute)}
 	for index, node := range nodes {
 		key := client.GenerateKey()
@@ -86,11 +92,12 @@ func newClient(t *testing.T, nodes ...fakeNode) *client.Client {
 		}
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2, server.TLS = true, transport.NewServerConfig(certificate)
+		server.Config.HTTP2 = &http.HTTP2Config{SendPingTimeout: node.pingInterval, PingTimeout: time.Hour}
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		initial.Members = append(initial.Members, &apiv1.LedgerMember{Id: uint64(index + 1), NodeKey: key.Public().Bytes(), ApiAddress: server.Listener.Addr().String()})
 	}
-	ledger, err := client.New(client.Config{Genesis: initial, PreferredNode: 1, AttemptTimeout: time.Second})
+	ledger, err := client.New(client.Config{Genesis: initial, PreferredNode: 1, AttemptTimeout: time.Second, Dial: dial})
 	require.NoError(t, err)
 	t.Cleanup(ledger.Close)
 	return ledger

@@ -80,7 +80,6 @@ func (t markingTransport) Do(request *http.Request) (*http.Response, error) {
 	response, err := t.next.Do(request)
 	if err == nil {
 		t.nodes.history.observeHeader(response.Header.Get(rpc.HistoryHeader))
-		response.Body = observeProgress(request.Context(), response.Body)
 	}
 	return response, err
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -30,6 +31,8 @@ type nodeConnection struct {
 	// getService builds the stub on first use: most clients only ever contact one node.
 	getService func() apiv1connect.LedgerServiceClient
 	submitter  batchSubmitter
+	// receivedBytes counts what every socket to this node has read.
+	receivedBytes *atomic.Int64
 }
 
 // nodePool holds the known ledger nodes in this client's own random order, so that the clients of a failed node
@@ -84,10 +87,19 @@ func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, e
 	if err != nil {
 		return nil, fmt.Errorf("node_key of member %d: %w", member.GetId(), err)
 	}
-	httpClient := transport.NewHTTPClient(p.dialWithTimeout, transport.NewClientConfig(key, p.certificates...))
+	receivedBytes := new(atomic.Int64)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := p.dialWithTimeout(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return countingSocket{socket, receivedBytes}, nil
+	}
+	httpClient := transport.NewHTTPClient(dial, transport.NewClientConfig(key, p.certificates...))
 	return &nodeConnection{
-		member:     member,
-		httpClient: httpClient,
+		member:        member,
+		httpClient:    httpClient,
+		receivedBytes: receivedBytes,
 		getService: sync.OnceValue(func() apiv1connect.LedgerServiceClient {
 			return apiv1connect.NewLedgerServiceClient(markingTransport{httpClient, p},
 				"https://"+member.ApiAddress, rpc.WithCodec(), rpc.WithResponseLimit(rpc.MaxResponseBytes))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,12 +33,18 @@ type attempt struct {
 	// failureCount counts the failed attempts since the call last made progress.
 	failureCount int
 	// hasTriedAllNodes is true once every node has failed. The client's own link may be the cause, so a timeout then
-	// limits only the wait for the next byte of a response. A watch resets it once it has an update to resume from.
-	hasTriedAllNodes bool
+	// applies only once no data arrives.
+	hasTriedAllNodes atomic.Bool
+}
+
+// recordProgress forgets the failures. A watch calls it once it has an update to resume from.
+func (a *attempt) recordProgress() {
+	a.failureCount = 0
+	a.hasTriedAllNodes.Store(false)
 }
 
 // retry runs try on one node after another until it succeeds, its error is final, or ctx ends. A long-running
-// try resets failureCount when it makes progress.
+// try calls recordProgress.
 func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 	return c.retryWithin(ctx, maxBackoff, try)
 }
@@ -52,8 +59,10 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 			return ErrClosed
 		}
 		node, nodeCount := c.nodes.getCurrent()
-		current.node, current.hasTriedAllNodes = node, current.failureCount >= nodeCount
+		current.node = node
+		current.hasTriedAllNodes.Store(current.failureCount >= nodeCount)
 		current.timeout = c.config.AttemptTimeout << min(current.failureCount/nodeCount, maxTimeoutDoublings)
+		previousBytes := node.receivedBytes.Load()
 		err := try(&current)
 		if err == nil {
 			c.refreshMembersWhenDue()
@@ -78,6 +87,9 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 			c.nodes.failOver(node)
 			c.sleep(ctx, retry.GetDelay(current.failureCount, minBackoff, backoffLimit))
 			current.failureCount++
+			if node.receivedBytes.Load()-previousBytes >= minProgressBytes {
+				node.httpClient.CloseIdleConnections() // The rest of an abandoned response would compete with the next attempt.
+			}
 		}
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w: %w (last failure: %s)", unavailable, ctx.Err(), lastFailure.Error())
@@ -117,8 +129,8 @@ func (c *Client) callWithin(ctx context.Context, limits daemoncalls.RetryLimits,
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.lifetime, cancel)()
-		if current.hasTriedAllNodes && limits == (daemoncalls.RetryLimits{}) {
-			return callWithIdleTimeout(ctx, current.timeout, func(ctx context.Context) error { return try(ctx, current.node.getService()) })
+		if current.hasTriedAllNodes.Load() && limits == (daemoncalls.RetryLimits{}) {
+			return current.callWithIdleTimeout(ctx, try)
 		}
 		_, nodeCount := c.nodes.getCurrent()
 		failoverShare := limits.FailoverTime / time.Duration(nodeCount/2+1)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -51,16 +52,68 @@ func TestQueryCompletesOnALinkThatIsSlowerThanEveryAttempt(t *testing.T) {
 	require.Len(t, relay.NodeKey, 512<<10)
 }
 
+// slowSocket receives at most 50 KiB/s, so the kernel's buffers fill with what the node has sent.
+type slowSocket struct{ net.Conn }
+
+func (s slowSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer[:min(len(buffer), 4<<10)])
+	time.Sleep(time.Duration(count) * time.Second / (50 << 10))
+	return count, err
+}
+
+func TestQueryCompletesBehindTheResponseOfAnAbandonedAttempt(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		return slowSocket{socket}, err
+	}
+	relay, err := newClientWithDial(t, dial, fakeNode{relay: &apiv1.Relay{NodeKey: newLargeKey()}}).GetRelay(ctx, 1)
+	require.NoError(t, err)
+	require.Len(t, relay.NodeKey, 512<<10)
+}
+
+type closeReportingSocket struct {
+	net.Conn
+	reportClose func()
+}
+
+func (s closeReportingSocket) Close() error {
+	s.reportClose()
+	return s.Conn.Close()
+}
+
+func TestFailoverClosesTheConnectionOfAnAbandonedResponse(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var closeCount atomic.Int32
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		return closeReportingSocket{socket, func() { closeCount.Add(1) }}, err
+	}
+	ledger := newClientWithDial(t, dial, fakeNode{watch: func(_ context.Context, _ *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
+		if closeCount.Load() > 0 {
+			return stream.Send(&apiv1.WatchUpdate{Version: 1})
+		}
+		return errors.Join(stream.Send(&apiv1.WatchUpdate{Sponsors: []*apiv1.Sponsor{{Key: newLargeKey()}}, Continues: true}), errNoQuorum)
+	}})
+	errDone := errors.New("done")
+	require.ErrorIs(t, ledger.Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return errDone }), errDone)
+}
+
 func TestWatchStartsOnALinkThatIsSlowerThanItsTimeout(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	node := fakeNode{isSlow: true, watch: func(_ context.Context, _ *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
 		sponsors := []*apiv1.Sponsor{{Key: newLargeKey()}}
-		return errors.Join(stream.Send(&apiv1.WatchUpdate{Sponsors: sponsors, Continues: true}), stream.Send(&apiv1.WatchUpdate{Sponsors: sponsors}))
+		return errors.Join(stream.Send(&apiv1.WatchUpdate{Continues: true}), // A part that arrives in time is no progress.
+			stream.Send(&apiv1.WatchUpdate{Sponsors: sponsors, Continues: true}), stream.Send(&apiv1.WatchUpdate{Sponsors: sponsors}))
 	}}
 	errDone := errors.New("done")
-	err := newClient(t, node).Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return errDone })
+	err := newClient(t, node, node).Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return errDone })
 	require.ErrorIs(t, err, errDone)
 }
 
@@ -94,7 +147,7 @@ func TestQueryLeavesASilentNodeAfterEveryNodeHasFailed(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	calls := make(chan struct{}, 100)
-	node := fakeNode{getNetwork: func(ctx context.Context) error {
+	node := fakeNode{pingInterval: 200 * time.Millisecond, getNetwork: func(ctx context.Context) error {
 		if calls <- struct{}{}; len(calls) > 2 {
 			return connect.NewError(connect.CodeNotFound, errors.New("third call"))
 		}

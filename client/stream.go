@@ -23,15 +23,8 @@ func receiveStream[Request, Response any](
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
-	silenceTimer := time.AfterFunc(max(c.config.AttemptTimeout, silenceTimeout), func() { cancel(errStreamSilent) })
+	silenceTimer := current.startTimer(max(c.config.AttemptTimeout, silenceTimeout), func() { cancel(errStreamSilent) })
 	defer silenceTimer.Stop()
-	if current.hasTriedAllNodes {
-		ctx = withProgressCallback(ctx, func() {
-			if current.hasTriedAllNodes { // Runs inside stream.Receive, on the goroutine of handle.
-				silenceTimer.Reset(silenceTimeout)
-			}
-		})
-	}
 
 	stream, err := method(current.node.getService(), ctx, request)
 	if err != nil {
@@ -46,7 +39,6 @@ func receiveStream[Request, Response any](
 		if err := handle(stream.Msg()); err != nil {
 			return finalError{err}
 		}
-		current.failureCount = 0
 		silenceTimer.Reset(silenceTimeout)
 	}
 	if ctx.Err() != nil {

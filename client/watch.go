@@ -23,7 +23,7 @@ func (c *Client) getWatchTimeout() time.Duration {
 // resumes from the last update, so the state never moves backward.
 func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle func(*apiv1.WatchUpdate) error) error {
 	request = request.CloneVT()
-	var abandonedCount atomic.Int32 // Since the last message.
+	var abandonedCount atomic.Int32 // Since the last complete update.
 	return c.retry(ctx, func(current *attempt) error {
 		var update *apiv1.WatchUpdate
 		isEstablished := false
@@ -49,7 +49,6 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 		}(current.node)
 		return receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
 			stopProbe()
-			abandonedCount.Store(0)
 			if update == nil {
 				update = part
 			} else {
@@ -59,7 +58,9 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 				return nil
 			}
 			complete := update
-			update, complete.Continues, current.hasTriedAllNodes = nil, false, false
+			update, complete.Continues = nil, false
+			abandonedCount.Store(0)
+			current.recordProgress()
 			request.KnownVersion, request.KnownTimeMs = complete.Version, complete.Status.GetTimeMs()
 			if len(complete.Members) > 0 {
 				if err := c.SetMembers(complete.Members); err != nil {
@@ -95,7 +96,8 @@ func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequ
 					return err
 				}
 			}
-			request.FirstSequence, current.hasTriedAllNodes = response.NextSequence, false
+			request.FirstSequence = response.NextSequence
+			current.recordProgress()
 			return nil
 		})
 		if isRestored() {
