@@ -125,6 +125,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
+- [A large view does not arrive on a link of 40 kbit/s](bugs/large-watch-part-times-out.md)
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
@@ -146,7 +147,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
 - [A large relay's vacancy overloads the small ones, and burns some of their pay](bugs/vacancy-overloads-small-relays.md)
-- [A daemon's first view takes minutes, or does not arrive, on a slow link](bugs/view-stalls-on-slow-link.md)
 
 ### Not reproduced
 
@@ -592,6 +592,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`stream update` skips a named stream that is closed, and exits with 0](bugs/update-skips-closed-stream.md)
 - [Another relay's maintenance burns all pay of a relay that has no WebSocket URL](bugs/vacancy-burns-relay-without-websocket.md)
 - [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
+- [A daemon's first view takes minutes, or does not arrive, on a slow link](bugs/view-stalls-on-slow-link.md)
 - [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
 - [A daemon behind a slow link never gets its view of the ledger](bugs/watch-probe-starves-slow-link.md)
 - [After a ledger outage, a watch no longer leaves a node whose link turns slow](bugs/watch-stays-on-slow-node.md)

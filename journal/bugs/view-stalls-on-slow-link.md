@@ -1,6 +1,6 @@
 # A daemon's first view takes minutes, or does not arrive, on a slow link
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [large-responses-fail-on-slow-link](large-responses-fail-on-slow-link.md), on real processes. The stall predates that fix.
 
@@ -10,4 +10,11 @@ and its first part is smaller than its second. At 96 kbit/s it took 118 s, 227 s
 **Causes.** An abandoned attempt leaves 100 to 150 kB in the node's socket queue. That shares the link with later attempts, and those on the same connection see no byte of their own until it has passed.
 By reading, `receiveStream` (client/stream.go) also resets `failureCount` after each part, so a first part that arrives in time keeps the timeout for whole messages in force for the second.
 
-**Test.** test/reproductions/tools/view-stalls-on-slow-link.sh.
+**Fix.** Only a complete update resets the failures. After every node has failed, a timeout restarts whenever 4 KiB have arrived on the node's connection, for whichever call. That exceeds a
+hung node's pings. A failed attempt that received as much also closes the connection if no other call uses it, which discards the node's queue. The view then arrived after 72 s and 117 s.
+
+**Partial attempts.** With two equal parts at 64 kbit/s, counting the connection's bytes alone took 129 s, and closing it too 81 s and 89 s. At 40 kbit/s [none sufficed](large-watch-part-times-out.md).
+
+**Cost.** After every node has failed, a silence can take twice the timeout to notice, and a hung call waits while other large responses arrive from its node. A failed watch can cost one more handshake.
+
+**Test.** `TestWatchStartsOnALinkThatIsSlowerThanItsTimeout`, `TestQueryCompletesBehindTheResponseOfAnAbandonedAttempt` and `TestFailoverClosesTheConnectionOfAnAbandonedResponse` in client each fail without their part of the fix.
