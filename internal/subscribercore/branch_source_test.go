@@ -148,6 +148,20 @@ func TestBranchSourceScenarios(t *testing.T) {
 			m.announceBranches(skipped)
 			require.Equal(t, []Action{{Kind: ActionGap, Until: getGenerationEnd(skipped.FirstSequence), IsUncertain: true}}, m.listActions(ActionGap)[1:])
 		},
+		"resume_reports_a_lower_run_that_one_within_a_gap_continues": func(t *testing.T, m *model) {
+			superseded, mode := m.startStandby()
+			m.subscribe(Config{Mode: mode})
+			hidden := m.hideBatches(superseded)
+			idle := startRun(5, m.latest.GetHead(), true).newHeader(m.now, wire.TypeHeartbeat, 0)
+			continuing := startRun(4, hidden.GetHead(), true).newHeader(m.now, wire.TypeBatch, 1)
+			m.relays[0].sendLive(LinkEvent{Kind: LinkFrame, Header: idle})
+			m.advance(oneWayDelay)
+			m.relays[0].sendLive(LinkEvent{Kind: LinkRepairData, Header: continuing})
+			m.advance(oneWayDelay)
+			output := m.listActions(ActionGap, ActionDeliver)
+			require.Equal(t, Action{Kind: ActionGap, Until: getGenerationEnd(hidden.FirstSequence), IsUncertain: true}, output[1])
+			require.Equal(t, continuing, output[2].Header)
+		},
 		"resume_reports_a_lower_run_that_a_later_one_continues": func(_ *testing.T, m *model) {
 			superseded, mode := m.startStandby()
 			m.subscribe(Config{Mode: mode})

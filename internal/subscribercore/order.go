@@ -143,16 +143,27 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 	}
 	uncertaintyEnd := header.GetUncertaintyEnd()
 	isReported := order.head.Sequence == order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore
+	continuedEnd := s.getContinuedRunEnd(&header)
+	if continuedEnd > order.branches.reportedUntil {
+		s.start.unreportedUntil = s.config.Mode.After
+	}
 	if continuity != wire.Missing && continuity != wire.Stale && header.RunID.IsMinority() && header.GetRun() != order.minorityRun {
 		s.reportMinorityRun(header.GetRun())
 	} else if continuity == wire.Uncertain && !isReported && uncertaintyEnd > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
-		if previous := header.Previous.Sequence; previous > 0 && wire.GetGeneration(previous) < wire.GetGeneration(s.config.Mode.After) {
-			s.start.unreportedUntil = s.config.Mode.After // The run continues one below the resumed message, which is then no branch.
-		}
 		s.reportPossibleGap(max(header.FirstSequence-1, order.head.Sequence))
 	}
+	s.reportBranch(continuedEnd) // An earlier gap may include the run of header, and omit the one that it continues.
 	return continuity
+}
+
+// getContinuedRunEnd returns 0, or the end of a run below the resumed one that a run above it continues. That is then no branch.
+func (s *Subscription) getContinuedRunEnd(header *wire.Header) protocol.Sequence {
+	previous, resumed := header.Previous.Sequence, wire.GetGeneration(s.config.Mode.After)
+	if previous > 0 && wire.GetGeneration(previous) < resumed && resumed < header.GetRun().Generation {
+		return getGenerationEnd(previous)
+	}
+	return 0
 }
 
 // reportPossibleGap reports the range from the head through until. The first such gap includes the runs before the start,

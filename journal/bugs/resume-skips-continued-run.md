@@ -14,10 +14,11 @@ message only in a resumed subscription. If A was busy, its last batch used to be
 [subscription-after-takeover-gets-late-gap](subscription-after-takeover-gets-late-gap.md).
 
 **Fix.** In both subscribers, a resumed subscription reports a possible gap from 0 for a branch whose whole run lies within a possible gap.
+The first fix missed an idle D: the consumer then received C within the reported range. Any frame that continues a run below the resumed one now gives the gap.
 
 **Rejected option.** Beginning its first possible gap at 0 was tried. It needs no branch, but gives every resumed consumer that range after a plain crash, which two tests forbid.
 It would also cover [a lost first batch of the continuing run](lasting-partition-hides-second-run.md).
 
 **Cost.** A second gap for a resumed subscription that has skipped a run which only a minority of the relays had.
 
-**Test.** The scenario `resume_reports_the_runs_below_a_skipped_branch` of both subscribers.
+**Test.** The scenarios `resume_reports_the_runs_below_a_skipped_branch` and `resume_reports_a_lower_run_that_one_within_a_gap_continues` of both subscribers.

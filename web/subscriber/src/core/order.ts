@@ -2,7 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Frame } from "../wire/frame.js";
 import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
 import { createPosition, getFirstSequence, getGeneration, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
-import { BranchState, checkBranches, recordRunChange } from "./branch.js";
+import { BranchState, checkBranches, getGenerationEnd, recordRunChange, reportBranch } from "./branch.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { attributeBatch } from "./loss.js";
@@ -135,17 +135,24 @@ function checkContinuity(core: Core, header: Header): Continuity {
   if (continuity === "contiguous" && head === 0n && header.isPreviousUncertain) continuity = "uncertain";
   const uncertaintyEnd = getUncertaintyEnd(header);
   const isReported = head === order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore;
+  const continuedEnd = getContinuedRunEnd(core, header);
+  if (continuedEnd > order.branches.reportedUntil) core.start.unreportedUntil = core.config.mode.after!;
   if (continuity !== "missing" && continuity !== "stale" && isMinorityRun(header) && !isSameRun(header, order.minorityRun)) {
     reportMinorityRun(core, header);
   } else if (continuity === "uncertain" && !isReported && uncertaintyEnd > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
-    // The run continues one below the resumed message, which is then no branch.
-    const resumed = core.config.mode.after ?? 0n;
-    if (header.previous.sequence > 0n && getGeneration(header.previous.sequence) < getGeneration(resumed)) core.start.unreportedUntil = resumed;
     reportPossibleGap(core, getHigher(header.firstSequence - 1n, head));
   }
+  // An earlier gap may include the run of header, and omit the one that it continues.
+  reportBranch(core, continuedEnd);
   return continuity;
+}
+
+/** Returns 0, or the end of a run below the resumed one that a run above it continues. That is then no branch. */
+function getContinuedRunEnd(core: Core, { previous, firstSequence }: Header): Sequence {
+  const resumed = getGeneration(core.config.mode.after ?? 0n);
+  return previous.sequence > 0n && getGeneration(previous.sequence) < resumed && resumed < getGeneration(firstSequence) ? getGenerationEnd(previous.sequence) : 0n;
 }
 
 /**
