@@ -8,38 +8,48 @@ import (
 	"time"
 )
 
-// minProgressBytes exceeds a handshake and the pings of a node whose calls hang.
+// minProgressBytes exceeds the pings that a node whose calls hang sends within a timeout.
 const minProgressBytes = 4 << 10
+
+// byteCounter is safe for concurrent use.
+type byteCounter struct {
+	total atomic.Int64
+	// progressAt is when total last passed a multiple of minProgressBytes; nil before the first.
+	progressAt atomic.Pointer[time.Time]
+}
+
+func (c *byteCounter) addBytes(count int64) {
+	if total := c.total.Add(count); total/minProgressBytes != (total-count)/minProgressBytes {
+		c.progressAt.Store(new(time.Now()))
+	}
+}
 
 // countingSocket adds the size of each read to receivedBytes.
 type countingSocket struct {
 	net.Conn
-	receivedBytes *atomic.Int64
+	receivedBytes *byteCounter
 }
 
 // Read implements net.Conn.
 func (s countingSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.receivedBytes.Add(int64(count))
+	s.receivedBytes.addBytes(int64(count))
 	return count, err
 }
 
-// startTimer runs onTimeout when the timer expires. While a.hasTriedAllNodes, the timer restarts instead if minProgressBytes
-// have arrived since its start or last expiry. It counts the whole connection, because a response can be queued behind
-// that of an abandoned attempt.
+// startTimer runs onTimeout when the timer expires. While a.hasTriedAllNodes, timeout counts from the
+// connection's last progress, whichever call made it, because a response can be queued behind that of an abandoned attempt.
 func (a *attempt) startTimer(timeout time.Duration, onTimeout func()) *time.Timer {
-	var mutex sync.Mutex // Guards timer and previousBytes.
+	var mutex sync.Mutex // Guards timer.
 	mutex.Lock()
 	defer mutex.Unlock()
 	var timer *time.Timer
 	node := a.node
-	previousBytes := node.receivedBytes.Load()
 	timer = time.AfterFunc(timeout, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if receivedBytes := node.receivedBytes.Load(); a.hasTriedAllNodes.Load() && receivedBytes-previousBytes >= minProgressBytes {
-			previousBytes = receivedBytes
-			timer.Reset(timeout)
+		if progressAt := node.receivedBytes.progressAt.Load(); a.hasTriedAllNodes.Load() && progressAt != nil && time.Since(*progressAt) < timeout {
+			timer.Reset(timeout - time.Since(*progressAt))
 		} else {
 			onTimeout()
 		}

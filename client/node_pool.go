@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -32,7 +31,7 @@ type nodeConnection struct {
 	getService func() apiv1connect.LedgerServiceClient
 	submitter  batchSubmitter
 	// receivedBytes counts what every socket to this node has read.
-	receivedBytes *atomic.Int64
+	receivedBytes *byteCounter
 }
 
 // nodePool holds the known ledger nodes in this client's own random order, so that the clients of a failed node
@@ -87,7 +86,7 @@ func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, e
 	if err != nil {
 		return nil, fmt.Errorf("node_key of member %d: %w", member.GetId(), err)
 	}
-	receivedBytes := new(atomic.Int64)
+	receivedBytes := new(byteCounter)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := p.dialWithTimeout(ctx, network, address)
 		if err != nil {

@@ -62,7 +62,7 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 		current.node = node
 		current.hasTriedAllNodes.Store(current.failureCount >= nodeCount)
 		current.timeout = c.config.AttemptTimeout << min(current.failureCount/nodeCount, maxTimeoutDoublings)
-		previousBytes := node.receivedBytes.Load()
+		previousBytes := node.receivedBytes.total.Load()
 		err := try(&current)
 		if err == nil {
 			c.refreshMembersWhenDue()
@@ -87,7 +87,7 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 			c.nodes.failOver(node)
 			c.sleep(ctx, retry.GetDelay(current.failureCount, minBackoff, backoffLimit))
 			current.failureCount++
-			if node.receivedBytes.Load()-previousBytes >= minProgressBytes {
+			if node.receivedBytes.total.Load()-previousBytes >= minProgressBytes {
 				node.httpClient.CloseIdleConnections() // The rest of an abandoned response would compete with the next attempt.
 			}
 		}

@@ -15,6 +15,8 @@ hung node's pings. A failed attempt that received as much also closes the connec
 
 **Partial attempts.** With two equal parts at 64 kbit/s, counting the connection's bytes alone took 129 s, and closing it too 81 s and 89 s. At 40 kbit/s [none sufficed](large-watch-part-times-out.md).
 
-**Cost.** After every node has failed, a silence can take twice the timeout to notice, and a hung call waits while other large responses arrive from its node. A failed watch can cost one more handshake.
+**Wrong first version.** It granted a whole second timeout for data from before a pause. `TestIdleTimeoutCountsFromTheLastData` covers that.
+
+**Cost.** After every node has failed, a hung call waits while other large responses arrive from its node. A failed watch can cost one more handshake.
 
 **Test.** `TestWatchStartsOnALinkThatIsSlowerThanItsTimeout`, `TestQueryCompletesBehindTheResponseOfAnAbandonedAttempt` and `TestFailoverClosesTheConnectionOfAnAbandonedResponse` in client each fail without their part of the fix.
