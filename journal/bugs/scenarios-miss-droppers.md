@@ -33,7 +33,10 @@ Before that fix `demo-without-sentinel` ejected none of its three in time, and i
 `streamjury-sim trials --divisor 10 --runs 2 --complete-runs 2 --seed 20270109` misses 39 targets in 15 of 47 experiments, and ejects no
 honest relay. Of those, 34 are rows of droppers in the mixed experiments, without a sentinel, or among cartel tactics. Three are
 [pay for confined loss](confined-loss-stays-paid.md). A relay with a poor link kept 98.9% in `no-sentinel-honest`, and 91% in
-`load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md). The full trials were not run.
+`load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md).
+
+At 6c6c516c, 27 of the 47 experiments ran at full scale with `--seed 20270109`, and ejected no honest relay. [Guarantees](../../docs/guarantees.md) has their figures. In `load-change-mixed` 698 of 900
+droppers had their outcome, and in `nearly-idle-mixed` 757, with none of 36 `burst_only`. The `mixed-*`, `cartel-*` and `unlisted*` experiments, and three without a sentinel, did not run.
 
 The changes for [seats with few samples](jury-cannot-afford-fast-stream.md) and [failed lookups](periodic-failed-lookups-shield-dropper.md) did not improve these
 results. The first rows are experiments of `trials --divisor 10 --runs 2 --complete-runs 2`. The others are scenarios, and count only droppers that lost 10% and
