@@ -115,6 +115,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A dropper on a bursty stream makes the sentinel spend several times its budget, and stays](bugs/bursts-overdraw-sentinel-budget.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
+- [A jury acquits a relay that closes each connection after its acknowledgement](bugs/close-after-acknowledgement-acquits-relay.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
