@@ -154,6 +154,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A client of over 20,000 messages a second stalls after a relay freezes](bugs/fast-client-stalls-after-freeze.md)
 - [A flash crowd during partitions and relay outages misses messages](bugs/flash-crowd-misses-messages.md)
 - [Honest relays are suspended and unpaid under a flooding cartel](bugs/flood-suspends-honest-relays.md)
+- [Two subscribers with a live backup stop without a message](bugs/live-backup-subscribers-stop.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
 
@@ -285,6 +286,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
 - [Under rules 1, a declared rate passes the dry run and stops the import part-way](bugs/import-misses-rules-1-column.md)
 - [An import with a bad row passes its dry run, spends money and exits with 3](bugs/import-partial-on-foreign-publisher.md)
+- [`stream import` funds two rows that differ only in the kind of space](bugs/import-rows-differ-in-space.md)
 - [An import reads an unquoted `1,50,000` as 1](bugs/import-splits-irregular-digit-groups.md)
 - [A relay that knows of a move confirms a second run on the previous route](bugs/informed-relay-confirms-outdated-route.md)
 - [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)

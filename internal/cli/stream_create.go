@@ -204,7 +204,7 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			return nil, err
 		}
 	}
-	openNamesByCell := map[string]string{}
+	openNamesByCell, newNamesByCell := map[string]string{}, map[string]string{}
 	for name, stream := range existing {
 		if isStreamOpen(stream) {
 			openNamesByCell[foldSpaces(streamlist.NormalizeName(strings.TrimSpace(name)))] = name
@@ -223,10 +223,14 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 				return nil, newUsageError("the row for the new stream %q may mean the open stream %q: write that name as %q, or use `stream create`",
 					order.Settings.Name, printed, output.EscapeFormulas(printed))
 			}
-			if openName, exists := openNamesByCell[foldSpaces(order.Settings.Name)]; exists {
+			cell := foldSpaces(order.Settings.Name)
+			if openName, exists := openNamesByCell[cell]; exists {
 				return nil, newUsageError("the row for the new stream %+q may mean the open stream %+q: copy that name, or use `stream create` for either", order.Settings.Name, openName)
 			}
-			stream = nil
+			if newName, exists := newNamesByCell[cell]; exists {
+				return nil, newUsageError("the rows for the new streams %+q and %+q differ only in the kind of space: remove one, or use `stream create`", newName, order.Settings.Name)
+			}
+			newNamesByCell[cell], stream = order.Settings.Name, nil
 			plan.createdCount++
 		} else if stream.TotalFunded >= order.TotalFunding {
 			continue

@@ -30,6 +30,17 @@ func TestPaddedOrDecomposedNameIsNotFundedTwice(t *testing.T) {
 	f.mustRun("stream", "close", "scores ", "Zu\u0308rich")
 }
 
+func TestImportRefusesNewRowsThatDifferOnlyInTheKindOfSpace(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	path := f.writeFile("streams.csv", "name,pay_per_epoch,funding\nmy feed,5,1000\nmy\u00a0feed,5,1000\n")
+	require.Equal(t, 2, f.run("stream", "import", path).exitCode)
+	for _, name := range []string{"my feed", "my\u00a0feed"} {
+		f.mustRun("stream", "create", name, "--pay-per-epoch", "5", "--funding", "1000")
+	}
+	f.mustRun("stream", "import", path)
+}
+
 func TestImportFundsNoSecondStreamForAnotherKindOfSpace(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, ledgertest.Config{})
