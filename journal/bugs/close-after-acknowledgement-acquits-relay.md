@@ -15,7 +15,8 @@ Five juries in a row acquitted it, and no juror had a failed sample. A relay tha
 which discards the unconfirmed outage. The seat counts only its served samples. The modelled samples of internal/audit have no ticket limit, and so do not show this.
 
 **Tried.** A diagnostic build did not count an acknowledgement against the ticket during an outage. Its first jury ejected the relay, in two of two runs.
-It was not tested against an honest relay whose ticket is used up by batches that a broken connection has lost.
+It was not kept. By reading, an honest relay counts the batches that a broken connection has lost against the ticket, and then acknowledges the redial and pauses its feed.
+That build would count the pause as an outage. A confirming dial with a new key and ticket would tell the two apart, and was not tried.
 
 **Wrong guess.** The first proxy closed after the first WebSocket message with a `SubscribeAck`. On a resumed link that message holds the backlog too, so the relay delivered in time.
 

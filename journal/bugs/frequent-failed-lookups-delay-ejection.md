@@ -41,3 +41,6 @@ after more than three epochs. Modelled seats of 250 messages on that stream stil
 What remains is thus the [size that path faults need](path-fault-droppers-stay.md), of which `status` warns.
 
 **Test.** `TestSmallSeatEjectsARefusingRelayIfHalfOfItsLookupsFail` in internal/audit, an expected failure. It replaces a script that allowed six epochs.
+
+An independent check found that test stricter on time than the former script, but narrower: it has no sentinel, resolver, ticket limit or pay. At f4db6d42 the script ejected the relay
+after 4.4 and 5.9 epochs. In a third run, on an overloaded machine, it was active after 6.3.
