@@ -130,7 +130,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A run on an outdated route is reported only after the partition](bugs/lasting-partition-hides-second-run.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [Relays that miss a lower relay count prove a wrong end](bugs/missed-shrink-proves-wrong-end.md)
 - [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
 - [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
@@ -354,6 +353,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [Relays that miss a lower relay count prove a wrong end](bugs/missed-shrink-proves-wrong-end.md)
 - [A sponsor's failed resolver excuses every relay's downtime](bugs/missing-routes-fake-shared-outage.md)
 - [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)
 - [A move during a burst reports a gap although every relay is healthy](bugs/move-during-burst-gives-gap.md)

@@ -920,7 +920,10 @@ type Close struct {
 	// publisher, the relay has joined, or the route has shrunk so far that its majority could miss an earlier majority.
 	HeadUncertain bool `protobuf:"varint,4,opt,name=head_uncertain,json=headUncertain,proto3" json:"head_uncertain,omitempty"`
 	// With NOT_ASSIGNED: the last known frames of the runs that head_proof may not descend from, also after a restart. At most 17.
-	BranchProofs  [][]byte `protobuf:"bytes,5,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
+	BranchProofs [][]byte `protobuf:"bytes,5,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
+	// With NOT_ASSIGNED: the greatest relay count under which a message above head_proof may have been confirmed, or 0 if unknown.
+	// The relay may have missed the last route, so a subscriber compares this with that route.
+	MaxRelayCount uint32 `protobuf:"varint,6,opt,name=max_relay_count,json=maxRelayCount,proto3" json:"max_relay_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +991,13 @@ func (x *Close) GetBranchProofs() [][]byte {
 		return x.BranchProofs
 	}
 	return nil
+}
+
+func (x *Close) GetMaxRelayCount() uint32 {
+	if x != nil {
+		return x.MaxRelayCount
+	}
+	return 0
 }
 
 // Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
@@ -1522,14 +1532,15 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"\xb8\x01\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"\xe0\x01\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
 	"\x0ehead_uncertain\x18\x04 \x01(\bR\rheadUncertain\x12#\n" +
-	"\rbranch_proofs\x18\x05 \x03(\fR\fbranchProofs\"j\n" +
+	"\rbranch_proofs\x18\x05 \x03(\fR\fbranchProofs\x12&\n" +
+	"\x0fmax_relay_count\x18\x06 \x01(\rR\rmaxRelayCount\"j\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12A\n" +

@@ -297,6 +297,7 @@ func (m *Close) CloneVT() *Close {
 	r.Code = m.Code
 	r.Reason = m.Reason
 	r.HeadUncertain = m.HeadUncertain
+	r.MaxRelayCount = m.MaxRelayCount
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -807,6 +808,9 @@ func (this *Close) EqualVT(that *Close) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.MaxRelayCount != that.MaxRelayCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1691,6 +1695,11 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRelayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRelayCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.BranchProofs) > 0 {
 		for iNdEx := len(m.BranchProofs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.BranchProofs[iNdEx])
@@ -2412,6 +2421,9 @@ func (m *Close) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxRelayCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRelayCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4190,6 +4202,25 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 			m.BranchProofs = append(m.BranchProofs, make([]byte, postIndex-iNdEx))
 			copy(m.BranchProofs[len(m.BranchProofs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRelayCount", wireType)
+			}
+			m.MaxRelayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRelayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

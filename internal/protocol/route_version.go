@@ -15,6 +15,12 @@ func CountRelays(route *apiv1.StreamRoute) (count int) {
 	return count
 }
 
+// HasCommonMajorityRelay reports whether each majority of relayCount relays shares one with each majority of maxRelayCount
+// relays that include them.
+func HasCommonMajorityRelay(relayCount, maxRelayCount int) bool {
+	return relayCount/2+1+maxRelayCount/2+1 > maxRelayCount
+}
+
 // HasOriginalMajority reports whether the route has changed too rarely to have lost a majority of its first relays.
 func HasOriginalMajority(route *apiv1.StreamRoute) bool {
 	relayCount := uint64(CountRelays(route))

@@ -52,6 +52,7 @@ type refusal struct {
 	headProof       wire.HeadProof
 	branchProofs    [][]byte
 	isHeadUncertain bool
+	maxRelayCount   int
 }
 
 func newRefusal(code apiv1.CloseCode, format string, arguments ...any) *refusal {
@@ -65,7 +66,7 @@ func newCloseFrame(cause error) *apiv1.Close {
 	frame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause)}
 	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
 		frame.Code, frame.HeadProof, frame.HeadUncertain = refused.code, refused.headProof, refused.isHeadUncertain
-		frame.BranchProofs = refused.branchProofs
+		frame.BranchProofs, frame.MaxRelayCount = refused.branchProofs, uint32(refused.maxRelayCount)
 	}
 	return frame
 }

@@ -240,13 +240,13 @@ func (st *stream) newClosedRefusal() error {
 	}
 	return &refusal{
 		code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id),
-		headProof: st.log.ProveHead(), branchProofs: branchProofs, isHeadUncertain: !st.isHeadFinalLocked(),
+		headProof: st.log.ProveHead(), branchProofs: branchProofs, isHeadUncertain: !st.isHeadFinalLocked(), maxRelayCount: st.maxRelayCount,
 	}
 }
 
 // isHeadFinalLocked reports whether the relay's head counts toward the proof of the stream's end. A majority of the route
 // must then share a relay with every majority that may have confirmed a later message.
 func (st *stream) isHeadFinalLocked() bool {
-	majority := protocol.CountRelays(st.route.Load().StreamRoute)/2 + 1
-	return st.maxRelayCount > 0 && st.log.IsHeadProven() && majority+st.maxRelayCount/2+1 > st.maxRelayCount
+	relayCount := protocol.CountRelays(st.route.Load().StreamRoute)
+	return st.maxRelayCount > 0 && st.log.IsHeadProven() && protocol.HasCommonMajorityRelay(relayCount, st.maxRelayCount)
 }

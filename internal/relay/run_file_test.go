@@ -179,7 +179,9 @@ func TestHeadStaysFinalUntilTheRouteHasTooFewRelays(t *testing.T) {
 				route.Relays[index+1] = new(apiv1.RelayEndpoint)
 			}
 		})
-		require.Equal(t, isUncertain, f.closeStream().IsHeadUncertain)
+		closed := f.closeStream()
+		require.Equal(t, isUncertain, closed.IsHeadUncertain)
+		require.EqualValues(t, 5, closed.MaxRelayCount)
 	}
 }
 

@@ -26,6 +26,7 @@ type CloseError struct {
 	HeadProof       wire.HeadProof
 	BranchProofs    [][]byte
 	IsHeadUncertain bool
+	MaxRelayCount   uint32
 }
 
 func (e *CloseError) Error() string {
@@ -80,6 +81,7 @@ func (c *Connection) ReadFrame() (wire.Frame, error) {
 	return nil, &CloseError{
 		Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(),
 		HeadProof: closeFrame.GetHeadProof(), BranchProofs: closeFrame.GetBranchProofs(), IsHeadUncertain: closeFrame.GetHeadUncertain(),
+		MaxRelayCount: closeFrame.GetMaxRelayCount(),
 	}
 }
 

@@ -62,7 +62,7 @@ func (l *Link) emitClosed(ctx context.Context, cause error) {
 	if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
 		header, err := l.config.Verifier.VerifyProof(closeError.HeadProof)
 		event.Header, event.IsUnassigned = header, closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
-		event.IsFinal = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain
+		event.IsFinal, event.MaxRelayCount = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain, closeError.MaxRelayCount
 		event.Branches = verifyProofs(l.config.Verifier, l.config.EarlierKeys, closeError.BranchProofs...)
 	}
 	l.config.HandleEvent(event)

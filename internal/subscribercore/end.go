@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -20,8 +21,9 @@ type relayEnd struct {
 	// hasAnswered means that the relay no longer carries the stream, and hasFailed that a link ended otherwise.
 	hasAnswered, hasFailed bool
 	// isFinal means that the relay has acknowledged no message above the head of latest.
-	isFinal bool
-	latest  wire.Header
+	isFinal       bool
+	maxRelayCount int
+	latest        wire.Header
 }
 
 func (s *Subscription) isClosed() bool { return !s.end.closedAt.IsZero() }
@@ -57,7 +59,7 @@ func (s *Subscription) recordEnd(relay *relayState, event LinkEvent) bool {
 		relay.end.hasFailed = true
 		return false
 	}
-	relay.end = relayEnd{hasAnswered: true, isFinal: event.IsFinal, latest: event.Header}
+	relay.end = relayEnd{hasAnswered: true, isFinal: event.IsFinal, maxRelayCount: int(event.MaxRelayCount), latest: event.Header}
 	s.extendDrain()
 	return true
 }
@@ -85,7 +87,9 @@ func (s *Subscription) requestEnds() {
 func (s *Subscription) isEndProven() bool {
 	latest, finalCount := s.order.latest, 0
 	for _, relay := range s.relays {
-		if end := relay.end; end.isFinal && (end.latest.GetRun() == latest.GetRun() || end.latest.GetHead() == latest.GetHead()) {
+		end := relay.end
+		if end.isFinal && protocol.HasCommonMajorityRelay(len(s.relays), end.maxRelayCount) &&
+			(end.latest.GetRun() == latest.GetRun() || end.latest.GetHead() == latest.GetHead()) {
 			finalCount++
 		}
 	}

@@ -30,6 +30,15 @@ func (m *model) leaveStream(relays []*modelRelay, latest wire.Header) {
 	}
 }
 
+// leaveLargerRoute closes the stream at relays whose last known route had maxRelayCount relays.
+func (m *model) leaveLargerRoute(maxRelayCount int) {
+	for _, relay := range m.relays {
+		relay.setBehavior(behavior{})
+		relay.leaveStream(LinkEvent{IsFinal: true, MaxRelayCount: uint32(maxRelayCount), Header: m.latest})
+	}
+	m.sendFinalRoute()
+}
+
 func (m *model) sendFinalRoute() {
 	m.route.IsFinal = true
 	m.sendRoute()
@@ -122,6 +131,17 @@ func TestEndScenarios(t *testing.T) {
 			m.leaveStream(m.relays[:2], m.latest)
 			m.sendFinalRoute()
 			m.requireUnknownEnd()
+		},
+		"closed_stream_whose_relays_missed_a_lower_count": func(_ *testing.T, m *model) {
+			m.forgetBatchesAfter(m.missLastBatches())
+			m.leaveLargerRoute(len(m.relays) + 3)
+			m.requireUnknownEnd()
+		},
+		"closed_stream_whose_majorities_still_intersect": func(_ *testing.T, m *model) {
+			m.missLastBatches()
+			m.leaveLargerRoute(len(m.relays) + 1)
+			m.advance(2 * time.Second)
+			m.requireCompleteEnd()
 		},
 		"closed_stream_with_restarted_relays": func(_ *testing.T, m *model) {
 			m.forgetBatchesAfter(m.missLastBatches())

@@ -50,7 +50,7 @@ const (
 	LinkRepairData
 	// LinkRepairEnd ends the answer to the oldest unanswered Repair: Head.
 	LinkRepairEnd
-	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, IsFinal, Header (as in LinkAck), Branches.
+	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, IsFinal, MaxRelayCount, Header (as in LinkAck), Branches.
 	LinkClosed
 	// LinkQueued means that the dial waits behind others of the same host.
 	LinkQueued
@@ -69,6 +69,8 @@ type LinkEvent struct {
 	// IsUnassigned is true when the relay does not carry the stream. IsFinal adds its claim that it has acknowledged no
 	// message above the head of Header.
 	IsUnassigned, IsFinal bool
+	// MaxRelayCount is Close.max_relay_count.
+	MaxRelayCount uint32
 	// Header has a verified signature.
 	Header wire.Header
 	// Branches has the verified branch proofs. They are no frames of the live feed.

@@ -1,6 +1,6 @@
 # Relays that miss a lower relay count prove a wrong end
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the delivery.
 
@@ -16,7 +16,12 @@ intersect, so it does not set `head_uncertain`. The subscriber's `isEndProven` c
 The relay answers in this way when it reads the closure from the ledger, and also after [an issuer's notice](closure-before-ledger-outage-gives-gap.md).
 Before that notice existed, relays that stayed cut off from the ledger caused a possible gap.
 
-**Options, not tried.** The relay could state `maxRelayCount` in its last answer, for the subscriber to compare with the last route. Or it could set `head_uncertain`
-until the notice or `Stream.last_route` has shown it the last relay count.
+**Fix.** The last answer states `max_relay_count`. Both subscribers count it only if a majority of the last route must intersect a majority of that many relays, which is the relay's own rule.
+Setting `head_uncertain` until the relay has seen the last route was rejected on paper: each relay would have to query the ledger at every closure.
 
-**Test.** test/reproductions/clients/missed-shrink-proves-wrong-end.sh.
+**Cost.** A closure after such a fall gives a possible gap even if nothing was lost, as it already did when the relays saw the fall. A relay of the second release states no count.
+
+**Not covered** (read). Relays that miss both a rise and the later fall of the count. That run was confirmed on a route that they never knew, as in
+[lasting-partition-hides-second-run](lasting-partition-hides-second-run.md).
+
+**Test.** The scenarios `closed_stream_whose_relays_missed_a_lower_count` and `closed_stream_whose_majorities_still_intersect`, in both subscribers.

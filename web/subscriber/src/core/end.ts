@@ -23,6 +23,8 @@ export class RelayEnd {
   hasFailed = false;
   /** The relay has acknowledged no message above the head of latest. */
   isFinal = false;
+  /** Close.max_relay_count. */
+  maxRelayCount = 0;
   latest = emptyHeader;
 }
 
@@ -49,7 +51,7 @@ export function recordEnd(core: Core, relay: RelayState, event: LinkEvent): bool
     relay.end.hasFailed = true;
     return false;
   }
-  relay.end = { hasAnswered: true, hasFailed: false, isFinal: event.isFinal, latest: event.header };
+  relay.end = { hasAnswered: true, hasFailed: false, isFinal: event.isFinal, maxRelayCount: event.maxRelayCount ?? 0, latest: event.header };
   core.extendDrain();
   return true;
 }
@@ -66,9 +68,10 @@ export function requestEnds(core: Core): void {
 /** Reports whether a majority of the stream's last relays has no message that the subscription does not know of. */
 function isEndProven({ order, relays, route }: Core): boolean {
   const head = getHead(order.latest);
-  const finalRelays = relays.filter(({ end: { isFinal, latest } }) => {
+  const finalRelays = relays.filter(({ end: { isFinal, maxRelayCount, latest } }) => {
     const { sequence, runId } = getHead(latest);
-    return isFinal && (isSameRun(latest, order.latest) || (sequence === head.sequence && runId === head.runId));
+    const hasCommonMajorityRelay = Math.floor(relays.length / 2) + 1 + Math.floor(maxRelayCount / 2) + 1 > maxRelayCount;
+    return isFinal && hasCommonMajorityRelay && (isSameRun(latest, order.latest) || (sequence === head.sequence && runId === head.runId));
   });
   return route.isFinal === true && finalRelays.length > relays.length / 2;
 }

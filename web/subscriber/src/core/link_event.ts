@@ -32,7 +32,7 @@ export type LinkEvent =
   | { kind: LinkEventKind.Gap; after: Sequence; until: Sequence }
   | { kind: LinkEventKind.Status; isStalled: boolean; branches?: Header[] }
   | { kind: LinkEventKind.Pong | LinkEventKind.RepairEnd; head: Sequence }
-  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; branches?: Header[]; error?: Error };
+  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; maxRelayCount?: number; branches?: Header[]; error?: Error };
 
 export interface AckEvent {
   kind: LinkEventKind.Ack;

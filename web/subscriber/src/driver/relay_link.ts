@@ -162,7 +162,7 @@ export class RelayLink {
     const isUnassigned = close?.code === control.CloseCode.NOT_ASSIGNED;
     const isFinal = isUnassigned && header !== undefined && !close.headUncertain;
     const branches = await verifyProofs(this.config.grant.verifier, close?.branchProofs ?? []);
-    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned, isFinal, branches };
+    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned, isFinal, maxRelayCount: close?.maxRelayCount, branches };
     return this.isAccepted && error instanceof InvalidFrameError ? [createInvalidEvent(error), closed] : [closed];
   }
 
