@@ -19,4 +19,7 @@ The publisher knows of the later route from the two relays, but that restricts o
 **Options, not tried.** The publisher could state its route version, and the relay lower the count only if that is its own. Or only the end of a run could lower the count.
 A closure during a run that spans such a fall would then give a possible gap without any fault.
 
+By reading, relays that miss both a rise and the later fall of the count have the same fault. The opposite one also occurs: once the publisher has exited, a closure after a change
+from 7 to 5, 7 to 3 or 3 to 7 relays gave a possible gap without any fault, because no later heartbeat vouches for the new route.
+
 **Test.** test/reproductions/clients/outdated-heartbeat-proves-wrong-end.sh.
