@@ -36,7 +36,7 @@ honest relay. Of those, 34 are rows of droppers in the mixed experiments, withou
 `load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md).
 
 At 7b5df67c four scenarios and the demo ran once on real processes, and ejected no honest relay. The demo, `honest-shared-outage` and `honest-restarts` passed, and `ledger-faults`
-[exceeded the audit's share](partition-keeps-audit-budget.md). `reference`, which alone overloads 32 cores, lost no message but failed P3 and P4. Of its three `on_off` droppers one was ejected
+[exceeded the audit's share](partition-keeps-audit-budget.md). `reference`, which used about 25 of 32 cores and delayed a subscriber process by 2 s, lost no message but failed P3 and P4. Of its three `on_off` droppers one was ejected
 after 37 s, one after 170 s of the 135 allowed, and one stayed with 54% of its pay. Audit messages reached 1.32%. An [earlier run](../single-machine-runs.md) ejected all three within 140 s, at 0.92%.
 That difference was not traced, and only the scenario itself shows it.
 
