@@ -136,9 +136,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [`relay quality --all` ignores `--relay-id`](bugs/quality-ignores-relay-id.md)
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
+- [After `ledger salvage` as root, a node whose lock file was missing cannot start](bugs/salvage-as-root-locks-out-the-node.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)

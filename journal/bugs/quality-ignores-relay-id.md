@@ -1,0 +1,11 @@
+# `relay quality --all` ignores `--relay-id`
+
+Status: open
+
+**Found by** an independent test of the fix of [earnings-ignore-relay-id](earnings-ignore-relay-id.md), on real processes.
+
+**Symptom.** With both flags the command lists every relay and exits with 0, also for an unknown ID.
+
+**Cause** (read). `buildRequests` (internal/cli/relay_quality.go) consults the relay's selector only without `--all`.
+
+**Test.** test/reproductions/tools/quality-ignores-relay-id.sh.
