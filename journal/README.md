@@ -145,6 +145,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
+- [A standby that supersedes an earlier publisher's run confirms nothing while one relay is down](bugs/takeover-needs-stopped-relay.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [A command that timed out undoes a later one](bugs/timed-out-command-undoes-later-one.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
