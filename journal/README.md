@@ -133,6 +133,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
 - [A heartbeat on an outdated route lets relays prove a wrong end](bugs/outdated-heartbeat-proves-wrong-end.md)
+- [A subscription whose grant has a replaced publisher key starts at the oldest message](bugs/outdated-key-starts-at-oldest-message.md)
 - [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
