@@ -36,7 +36,7 @@ func (c *Client) Sign(signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Tr
 	if signer.IsZero() || body.GetAction() == nil {
 		return nil, fmt.Errorf("%w: a transaction needs a signer and an action", ErrInvalidRequest)
 	}
-	complete := &apiv1.TransactionBody{RequestId: body.RequestId, ExpiresAtMs: body.ExpiresAtMs, Action: body.Action}
+	complete := &apiv1.TransactionBody{RequestId: body.RequestId, ExpiresAtMs: body.ExpiresAtMs, KnownChangeCount: body.KnownChangeCount, Action: body.Action}
 	if len(complete.RequestId) == 0 {
 		complete.RequestId = transaction.NewRequestID()
 	}

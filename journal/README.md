@@ -148,7 +148,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [A standby that supersedes an earlier publisher's run confirms nothing while one relay is down](bugs/takeover-needs-stopped-relay.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
-- [A command that timed out undoes a later one](bugs/timed-out-command-undoes-later-one.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
@@ -568,6 +567,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a tie or a move, a message that only a minority holds can be confirmed](bugs/takeover-confirms-message-on-minority.md)
 - [A third maintenance in one epoch counts as loss in receipts](bugs/third-maintenance-burns-pay.md)
 - [A ticket outlasts its token by up to 5 s](bugs/ticket-outlasts-token.md)
+- [A command that timed out undoes a later one](bugs/timed-out-command-undoes-later-one.md)
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
 - [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
 - [A retried top-up is rejected after its stream's name was reused](bugs/top-up-retry-misses-reused-name.md)

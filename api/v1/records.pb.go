@@ -1889,8 +1889,10 @@ type NetworkStatus struct {
 	UnusedPanelMessages uint64 `protobuf:"varint,22,opt,name=unused_panel_messages,json=unusedPanelMessages,proto3" json:"unused_panel_messages,omitempty"`
 	// The part of deliveries_per_epoch that pays for no audit: it exceeds the cap, or has probably ended.
 	UnbudgetedDeliveriesPerEpoch uint64 `protobuf:"varint,23,opt,name=unbudgeted_deliveries_per_epoch,json=unbudgetedDeliveriesPerEpoch,proto3" json:"unbudgeted_deliveries_per_epoch,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// Rules 3. The number of applied transactions that set a value of a relay, a stream, a sponsor or the admin.
+	ChangeCount   uint64 `protobuf:"varint,24,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -2080,6 +2082,13 @@ func (x *NetworkStatus) GetUnusedPanelMessages() uint64 {
 func (x *NetworkStatus) GetUnbudgetedDeliveriesPerEpoch() uint64 {
 	if x != nil {
 		return x.UnbudgetedDeliveriesPerEpoch
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
 	}
 	return 0
 }
@@ -2653,7 +2662,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x17declared_messages_per_s\x18\n" +
 	" \x01(\rR\x14declaredMessagesPerS\x12+\n" +
 	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\x12&\n" +
-	"\x0fis_rate_expired\x18\f \x01(\bR\risRateExpired\"\xc4\a\n" +
+	"\x0fis_rate_expired\x18\f \x01(\bR\risRateExpired\"\xe7\a\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -2679,7 +2688,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x12unobserved_periods\x18\x14 \x03(\v2\x15.streamjury.v1.PeriodR\x11unobservedPeriods\x12\x1b\n" +
 	"\tadmin_key\x18\x15 \x01(\fR\badminKey\x122\n" +
 	"\x15unused_panel_messages\x18\x16 \x01(\x04R\x13unusedPanelMessages\x12E\n" +
-	"\x1funbudgeted_deliveries_per_epoch\x18\x17 \x01(\x04R\x1cunbudgetedDeliveriesPerEpoch\":\n" +
+	"\x1funbudgeted_deliveries_per_epoch\x18\x17 \x01(\x04R\x1cunbudgetedDeliveriesPerEpoch\x12!\n" +
+	"\fchange_count\x18\x18 \x01(\x04R\vchangeCount\":\n" +
 	"\x06Period\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x9b\x03\n" +

@@ -553,6 +553,7 @@ func (m *NetworkStatus) CloneVT() *NetworkStatus {
 	r.NextRulesVersion = m.NextRulesVersion
 	r.UnusedPanelMessages = m.UnusedPanelMessages
 	r.UnbudgetedDeliveriesPerEpoch = m.UnbudgetedDeliveriesPerEpoch
+	r.ChangeCount = m.ChangeCount
 	if rhs := m.UnobservedPeriods; rhs != nil {
 		tmpContainer := make([]*Period, len(rhs))
 		for k, v := range rhs {
@@ -1521,6 +1522,9 @@ func (this *NetworkStatus) EqualVT(that *NetworkStatus) bool {
 		return false
 	}
 	if this.UnbudgetedDeliveriesPerEpoch != that.UnbudgetedDeliveriesPerEpoch {
+		return false
+	}
+	if this.ChangeCount != that.ChangeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3196,6 +3200,13 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.UnbudgetedDeliveriesPerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnbudgetedDeliveriesPerEpoch))
 		i--
@@ -4396,6 +4407,9 @@ func (m *NetworkStatus) SizeVT() (n int) {
 	}
 	if m.UnbudgetedDeliveriesPerEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnbudgetedDeliveriesPerEpoch))
+	}
+	if m.ChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9280,6 +9294,25 @@ func (m *NetworkStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnbudgetedDeliveriesPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -38,6 +38,8 @@ const (
 	// The signer has neither free units nor balance for the fee. The ledger does not remember this answer, so another
 	// copy of the transaction can be applied once the signer can pay.
 	RejectionCode_REJECTION_CODE_FEE_UNPAID RejectionCode = 10
+	// See TransactionBody.known_change_count.
+	RejectionCode_REJECTION_CODE_SUPERSEDED RejectionCode = 11
 )
 
 // Enum value maps for RejectionCode.
@@ -54,6 +56,7 @@ var (
 		8:  "REJECTION_CODE_WRONG_STATE",
 		9:  "REJECTION_CODE_LIMIT_EXCEEDED",
 		10: "REJECTION_CODE_FEE_UNPAID",
+		11: "REJECTION_CODE_SUPERSEDED",
 	}
 	RejectionCode_value = map[string]int32{
 		"REJECTION_CODE_UNSPECIFIED":        0,
@@ -67,6 +70,7 @@ var (
 		"REJECTION_CODE_WRONG_STATE":        8,
 		"REJECTION_CODE_LIMIT_EXCEEDED":     9,
 		"REJECTION_CODE_FEE_UNPAID":         10,
+		"REJECTION_CODE_SUPERSEDED":         11,
 	}
 )
 
@@ -165,6 +169,9 @@ type TransactionBody struct {
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The ledger rejects the transaction after this time, and forgets request_id only then.
 	ExpiresAtMs int64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Rules 3. NetworkStatus.change_count, as read before signing. If a later change has set what the action sets, the
+	// transaction is rejected as superseded. An action that change_count does not count ignores it.
+	KnownChangeCount *uint64 `protobuf:"varint,3,opt,name=known_change_count,json=knownChangeCount,proto3,oneof" json:"known_change_count,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*TransactionBody_Transfer
@@ -242,6 +249,13 @@ func (x *TransactionBody) GetRequestId() []byte {
 func (x *TransactionBody) GetExpiresAtMs() int64 {
 	if x != nil {
 		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *TransactionBody) GetKnownChangeCount() uint64 {
+	if x != nil && x.KnownChangeCount != nil {
+		return *x.KnownChangeCount
 	}
 	return 0
 }
@@ -2387,11 +2401,12 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcb\x11\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x95\x12\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x125\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x121\n" +
+	"\x12known_change_count\x18\x03 \x01(\x04H\x01R\x10knownChangeCount\x88\x01\x01\x125\n" +
 	"\btransfer\x18\n" +
 	" \x01(\v2\x17.streamjury.v1.TransferH\x00R\btransfer\x12E\n" +
 	"\x0elaunch_network\x18\v \x01(\v2\x1c.streamjury.v1.LaunchNetworkH\x00R\rlaunchNetwork\x12B\n" +
@@ -2426,7 +2441,8 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x17report_delivery_quality\x18, \x01(\v2$.streamjury.v1.ReportDeliveryQualityH\x00R\x15reportDeliveryQuality\x12O\n" +
 	"\x12escrow_service_key\x182 \x01(\v2\x1f.streamjury.v1.EscrowServiceKeyH\x00R\x10escrowServiceKey\x12[\n" +
 	"\x16store_replaced_secrets\x183 \x01(\v2#.streamjury.v1.StoreReplacedSecretsH\x00R\x14storeReplacedSecretsB\b\n" +
-	"\x06action\"t\n" +
+	"\x06actionB\x15\n" +
+	"\x13_known_change_count\"t\n" +
 	"\bTransfer\x12#\n" +
 	"\rrecipient_key\x18\x01 \x01(\fR\frecipientKey\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12+\n" +
@@ -2547,7 +2563,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x11TransactionResult\x12C\n" +
 	"\x0erejection_code\x18\x01 \x01(\x0e2\x1c.streamjury.v1.RejectionCodeR\rrejectionCode\x12)\n" +
 	"\x10rejection_reason\x18\x02 \x01(\tR\x0frejectionReason\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids*\xf0\x02\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids*\x8f\x03\n" +
 	"\rRejectionCode\x12\x1e\n" +
 	"\x1aREJECTION_CODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REJECTION_CODE_MALFORMED\x10\x01\x12 \n" +
@@ -2560,7 +2576,8 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x1aREJECTION_CODE_WRONG_STATE\x10\b\x12!\n" +
 	"\x1dREJECTION_CODE_LIMIT_EXCEEDED\x10\t\x12\x1d\n" +
 	"\x19REJECTION_CODE_FEE_UNPAID\x10\n" +
-	"B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x12\x1d\n" +
+	"\x19REJECTION_CODE_SUPERSEDED\x10\vB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_transaction_proto_rawDescOnce sync.Once

@@ -61,6 +61,10 @@ func (m *TransactionBody) CloneVT() *TransactionBody {
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
 	}
+	if rhs := m.KnownChangeCount; rhs != nil {
+		tmpVal := *rhs
+		r.KnownChangeCount = &tmpVal
+	}
 	if m.Action != nil {
 		r.Action = m.Action.(interface {
 			CloneVT() isTransactionBody_Action
@@ -1049,6 +1053,9 @@ func (this *TransactionBody) EqualVT(that *TransactionBody) bool {
 		return false
 	}
 	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if p, q := this.KnownChangeCount, that.KnownChangeCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2681,6 +2688,11 @@ func (m *TransactionBody) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.KnownChangeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownChangeCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
@@ -4870,6 +4882,9 @@ func (m *TransactionBody) SizeVT() (n int) {
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
 	}
+	if m.KnownChangeCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KnownChangeCount))
+	}
 	if vtmsg, ok := m.Action.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
@@ -6038,6 +6053,26 @@ func (m *TransactionBody) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownChangeCount = &v
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transfer", wireType)

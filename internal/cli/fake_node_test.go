@@ -14,7 +14,9 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/keyfile"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/transport"
@@ -27,22 +29,36 @@ type fakeNode struct {
 	clockLead time.Duration
 	// failoverTime is how long the node is unavailable to each new connection.
 	failoverTime time.Duration
+	// changeCount is the initial NetworkStatus.change_count.
+	changeCount uint64
+	// supersededCount is the number of transactions that a concurrent change supersedes before one is accepted.
+	supersededCount uint64
 
 	member *apiv1.LedgerMember
 	body   atomic.Pointer[apiv1.TransactionBody]
 	// availableAtMs is the end of the last request's failoverTime.
-	availableAtMs atomic.Int64
+	availableAtMs  atomic.Int64
+	rejectionCount atomic.Uint64
 }
 
 func (n *fakeNode) GetNetwork(context.Context, *apiv1.GetNetworkRequest) (*apiv1.Network, error) {
-	status := &apiv1.NetworkStatus{RulesVersion: 3, TimeMs: time.Now().Add(n.clockLead).UnixMilli()}
+	status := &apiv1.NetworkStatus{RulesVersion: 3, TimeMs: time.Now().Add(n.clockLead).UnixMilli(), ChangeCount: n.changeCount + n.rejectionCount.Load()}
 	return &apiv1.Network{Members: []*apiv1.LedgerMember{n.member}, Status: status}, nil
 }
 
 func (n *fakeNode) Submit(_ context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
 	checked, err := transaction.Decode(request.Transactions[0])
 	n.body.Store(checked.Body)
-	return &apiv1.SubmitResponse{Acknowledgements: []*apiv1.Acknowledgement{{Result: &apiv1.TransactionResult{}}}}, err
+	result := new(apiv1.TransactionResult)
+	if n.rejectionCount.Load() < n.supersededCount {
+		n.rejectionCount.Add(1)
+		result.RejectionCode = transaction.Superseded
+	}
+	return &apiv1.SubmitResponse{Acknowledgements: []*apiv1.Acknowledgement{{Result: result}}}, err
+}
+
+func (n *fakeNode) GetRelay(_ context.Context, request *apiv1.GetRelayRequest) (*apiv1.Relay, error) {
+	return &apiv1.Relay{Id: request.GetId()}, nil
 }
 
 func (f *fixture) mustRunWithNode(node *fakeNode, arguments ...string) {
@@ -80,4 +96,31 @@ func TestDefaultLaunchTimeOutlastsAFailover(t *testing.T) {
 	f, node := newFixture(t, ledgertest.Config{}), &fakeNode{failoverTime: 6 * time.Second}
 	f.mustRunWithNode(node, "admin", "launch", "--admin-key", f.getPath("sponsor.key"))
 	require.Greater(t, node.body.Load().GetLaunchNetwork().LaunchTimeMs, node.availableAtMs.Load())
+}
+
+func TestDelayedCommandDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	nodeKey, err := keyfile.Generate(f.getPath("node.key"))
+	require.NoError(t, err)
+	f.Submit(f.sponsor, f.Client.NewJoinRelay(f.sponsor.Public(), nodeKey, "127.0.0.1:1", 10_000))
+	network, err := f.Client.GetNetwork(f.NewContext())
+	require.NoError(t, err)
+	selector := []string{"--relay-id", "1", "--owner-key", f.getPath("sponsor.key")}
+
+	// The fake node holds the first attempt back, as one that is cut off from the leader does.
+	node := &fakeNode{changeCount: network.Status.ChangeCount}
+	f.mustRunWithNode(node, append([]string{"relay", "maintenance", "start"}, selector...)...)
+	f.mustRun(append([]string{"relay", "maintenance", "start"}, selector...)...)
+	f.mustRun(append([]string{"relay", "maintenance", "end"}, selector...)...)
+	_, err = f.Client.Submit(f.NewContext(), f.sponsor, node.body.Load())
+	require.Equal(t, "active", f.queryObject("relay", "show", "--relay-id", "1")["status"])
+	require.Equal(t, transaction.Superseded, client.GetRejectionCode(err))
+}
+
+func TestCommandThatAConcurrentOneSupersedesIsSignedAgain(t *testing.T) {
+	t.Parallel()
+	f, node := newFixture(t, ledgertest.Config{}), &fakeNode{changeCount: 5, supersededCount: 2}
+	f.mustRunWithNode(node, "relay", "maintenance", "start", "--relay-id", "1", "--owner-key", f.getPath("sponsor.key"))
+	require.EqualValues(t, 7, node.body.Load().GetKnownChangeCount())
 }

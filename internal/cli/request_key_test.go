@@ -37,11 +37,12 @@ type interruption struct {
 	isForwarded bool
 }
 
-// runInterrupted runs a command through a proxy in front of node 1.
+// runInterrupted runs a command through a proxy in front of node 1. The proxy has the node's key, so that the client keeps
+// its address after it has read the ledger's members.
 func (f *fixture) runInterrupted(point interruption, arguments ...string) result {
 	ctx, interrupt := context.WithCancel(f.t.Context())
 	defer interrupt()
-	member, proxyKey := f.GetMember(1).CloneVT(), identity.GenerateKey()
+	member := f.GetMember(1).CloneVT()
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: member.ApiAddress})
 	upstream := transport.NewHTTPClient(nil, transport.NewClientConfig(identity.PublicKey(member.NodeKey)))
 	defer upstream.CloseIdleConnections()
@@ -58,12 +59,12 @@ func (f *fixture) runInterrupted(point interruption, arguments ...string) result
 		interrupt()
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}))
-	certificate, err := transport.NewCertificate(proxyKey)
+	certificate, err := transport.NewCertificate(f.GetNodeKey(1))
 	require.NoError(f.t, err)
 	server.EnableHTTP2, server.TLS = true, transport.NewServerConfig(certificate)
 	server.StartTLS()
 	defer server.Close()
-	member.ApiAddress, member.NodeKey = server.Listener.Addr().String(), proxyKey.Public().Bytes()
+	member.ApiAddress = server.Listener.Addr().String()
 
 	var output, errorOutput bytes.Buffer
 	arguments = slices.Concat(arguments, []string{"--config", f.getPath("config.toml"), "--members", f.writeFile("proxy.json", protojson.Format(member))})

@@ -16,7 +16,22 @@ import (
 
 // submit returns the IDs in the result of action. Use it for actions that are harmless to repeat.
 func (s *session) submit(signer identity.PrivateKey, action transaction.Action) ([]uint64, error) {
-	return s.submitBody(signer, transaction.NewBody(action))
+	return s.runSubmission(signer, func(ctx context.Context, ledger *client.Client) (*apiv1.Acknowledgement, error) {
+		for {
+			network, err := ledger.GetNetwork(ctx)
+			if err != nil {
+				return nil, err
+			}
+			body := transaction.NewBody(action)
+			if network.GetStatus().GetRulesVersion() >= 3 { // A copy that outlives this command then undoes no later one.
+				body.KnownChangeCount = new(network.Status.ChangeCount)
+			}
+			// While this command runs, only a concurrent one can supersede it, and either order of the two is valid.
+			if acknowledgement, err := ledger.Submit(ctx, signer, body); client.GetRejectionCode(err) != transaction.Superseded {
+				return acknowledgement, err
+			}
+		}
+	})
 }
 
 // submitBatches submits the action that newAction returns for each batch of streams. participle says what that does to them.
@@ -35,14 +50,21 @@ func submitBatches[Stream any](s *session, signer identity.PrivateKey, streams [
 }
 
 func (s *session) submitBody(signer identity.PrivateKey, body *apiv1.TransactionBody) ([]uint64, error) {
+	return s.runSubmission(signer, func(ctx context.Context, ledger *client.Client) (*apiv1.Acknowledgement, error) {
+		return ledger.Submit(ctx, signer, body)
+	})
+}
+
+// runSubmission calls send on signer's connection, within the session's timeout.
+func (s *session) runSubmission(signer identity.PrivateKey, send func(context.Context, *client.Client) (*apiv1.Acknowledgement, error)) ([]uint64, error) {
 	s.isApplied = false
 	signal.Ignore(syscall.SIGPIPE) // A closed output must not hide the outcome.
 	if _, err := s.connectAs(signer); err != nil {
 		return nil, err
 	}
-	return query(s, func(ledger *client.Client, ctx context.Context, body *apiv1.TransactionBody) ([]uint64, error) {
-		acknowledgement, err := ledger.Submit(ctx, signer, body)
+	return query(s, func(ledger *client.Client, ctx context.Context, _ struct{}) ([]uint64, error) {
+		acknowledgement, err := send(ctx, ledger)
 		s.isApplied = err == nil
 		return acknowledgement.GetResult().GetIds(), err
-	}, body)
+	}, struct{}{})
 }

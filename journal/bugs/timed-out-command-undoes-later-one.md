@@ -1,6 +1,6 @@
 # A command that timed out undoes a later one
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the promises, under random load and faults.
 
@@ -17,9 +17,15 @@ can follow later commands. By reading, `stream update` and `relay update` can be
 **Limit.** The command must end before it fails over, which takes 3 s. With the default `--timeout` it sent the same request ID to another node, and nothing was undone.
 
 **Rejected options** (read, none built). An expiry at the end of `--timeout` rejects every command of a host whose clock is behind by more, and does not cover an interruption.
-A node could drop a queued proposal whose caller has left, but not one that is already on its way to the leader. A complete fix needs a precondition in each such
-transaction, such as the version of the record that it changes.
+A node could drop a queued proposal whose caller has left, but not one that is already on its way to the leader.
 
-**Workaround.** After exit code 5 or 130, wait two minutes before a command that reverses that one, or check the result again then.
+**Fix.** Rules 3 count the accepted transactions that set a value, and each subject keeps the count at its last change (internal/ledger/state/change_numbers.go).
+A command reads the count before it signs, and the ledger rejects it as `superseded` if its subject has a higher one. Any command that starts after it has
+ended is applied after that read. A command that is still running reads and signs again. This also covers a late `stream create` that would reopen a closed stream,
+`sponsor register`, `admin launch`, `admin admit-sponsor` and the replacements of keys.
 
-**Test.** `test/reproductions/run clients/timed-out-command-undoes-later-one`.
+**Cost.** One more query for each transaction of a command. Of concurrent commands on one subject, each can pay a further fee for each other one. Rules 1 and 2,
+commands of an earlier release, and programs that do not set `known_change_count` keep the fault; after exit code 5 or 130, wait two minutes there.
+
+**Test.** `TestDelayedCommandDoesNotUndoALaterOne` in internal/cli, and `TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject` in internal/ledger/state.
+The reproduction passed on real processes, but the new query alone keeps most of its commands from the cut-off node.

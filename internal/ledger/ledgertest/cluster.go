@@ -142,6 +142,9 @@ func (c *Cluster) NewClientWith(config client.Config) *client.Client {
 // GetMember returns the member record of a node.
 func (c *Cluster) GetMember(id protocol.ReplicaID) *apiv1.LedgerMember { return c.nodes[id].member }
 
+// GetNodeKey returns the private key of a node.
+func (c *Cluster) GetNodeKey(id protocol.ReplicaID) identity.PrivateKey { return c.nodes[id].key }
+
 // GetDirectory returns a node's data directory. Modify it only while the node is stopped.
 func (c *Cluster) GetDirectory(id protocol.ReplicaID) string { return c.nodes[id].directory }
 

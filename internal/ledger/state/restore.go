@@ -78,6 +78,8 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 		return s.restoreSponsor(kind.Sponsor)
 	case *statepb.SnapshotRecord_KeyEscrow:
 		return s.restoreKeyEscrow(kind.KeyEscrow)
+	case *statepb.SnapshotRecord_SponsorChangeNumbers:
+		return s.restoreSponsorChangeNumbers(kind.SponsorChangeNumbers)
 	case *statepb.SnapshotRecord_Relay:
 		return s.restoreRelay(kind.Relay)
 	case *statepb.SnapshotRecord_Stream:
@@ -132,6 +134,14 @@ func (s *State) restoreSponsor(stored *apiv1.Sponsor) error {
 		return fmt.Errorf("sponsor %d is out of order or has a malformed key", stored.GetId())
 	}
 	s.addSponsor(stored)
+	return nil
+}
+
+func (s *State) restoreSponsorChangeNumbers(stored *statepb.SponsorChangeNumbers) error {
+	if len(s.sponsors) == 0 || stored == nil {
+		return errors.New("sponsor_change_numbers is empty or follows no sponsor")
+	}
+	s.sponsors[len(s.sponsors)-1].changeNumbers = stored
 	return nil
 }
 

@@ -121,6 +121,10 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 				record.Kind = &statepb.SnapshotRecord_KeyEscrow{KeyEscrow: stored.keyEscrow}
 				emit()
 			}
+			if stored.changeNumbers.SizeVT() > 0 {
+				record.Kind = &statepb.SnapshotRecord_SponsorChangeNumbers{SponsorChangeNumbers: stored.changeNumbers}
+				emit()
+			}
 		}
 		for _, stored := range s.relays {
 			record.Kind = &statepb.SnapshotRecord_Relay{Relay: stored.RelayState}

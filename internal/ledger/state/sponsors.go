@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -22,11 +23,12 @@ type sponsor struct {
 	liveStreamCount    int
 	deliveriesPerEpoch uint64
 	// keyEscrow is nil until the first EscrowServiceKey.
-	keyEscrow *apiv1.KeyEscrow
+	keyEscrow     *apiv1.KeyEscrow
+	changeNumbers *statepb.SponsorChangeNumbers
 }
 
 func (s *State) addSponsor(record *apiv1.Sponsor) *sponsor {
-	added := &sponsor{Sponsor: record, streamsByName: make(map[string]*stream)}
+	added := &sponsor{Sponsor: record, streamsByName: make(map[string]*stream), changeNumbers: new(statepb.SponsorChangeNumbers)}
 	s.sponsors = append(s.sponsors, added)
 	s.indexSponsorKeys(added)
 	return added

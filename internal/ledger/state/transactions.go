@@ -61,7 +61,7 @@ func (s *State) chargeAndApply(checked transaction.Checked) (result *apiv1.Trans
 			return nil, err
 		}
 	}
-	ids, err := s.applyAction(checked.Signer, checked.Body)
+	ids, err := s.applyInOrder(checked.Signer, checked.Body)
 	switch {
 	case err != nil && isExempt:
 		return transaction.NewRejectedResult(err), s.chargeFee(checked)

@@ -104,6 +104,8 @@ type ruleSet struct {
 	recordsStoppedPublishers bool
 	// attributesLateIncome passes a withdrawn relay's income through its held pay, so that the movements name the relay.
 	attributesLateIncome bool
+	// countsChanges numbers the changes of settings, so that a delayed transaction cannot undo a later one.
+	countsChanges bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -182,6 +184,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.skipsCatchUpRounds = true
 		rules.recordsStoppedPublishers = true
 		rules.attributesLateIncome = true
+		rules.countsChanges = true
 		return rules
 	}
 	return nil

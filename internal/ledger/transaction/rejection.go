@@ -20,6 +20,7 @@ const (
 	WrongState        = apiv1.RejectionCode_REJECTION_CODE_WRONG_STATE
 	LimitExceeded     = apiv1.RejectionCode_REJECTION_CODE_LIMIT_EXCEEDED
 	FeeUnpaid         = apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
+	Superseded        = apiv1.RejectionCode_REJECTION_CODE_SUPERSEDED
 )
 
 // Rejection is the error form of a TransactionResult with a rejection code.

@@ -44,7 +44,7 @@ var version1Fields = map[protoreflect.Name][]protowire.Number{
 
 // version3Fields lists the field numbers that rules 2 do not know.
 var version3Fields = map[protoreflect.Name][]protowire.Number{
-	"TransactionBody":  {50, 51},
+	"TransactionBody":  {3, 50, 51},
 	"WithholdingClaim": {20},
 }
 

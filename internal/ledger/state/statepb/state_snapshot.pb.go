@@ -62,8 +62,12 @@ type StateHeader struct {
 	RecentInterruptions []*Interruption `protobuf:"bytes,61,rep,name=recent_interruptions,json=recentInterruptions,proto3" json:"recent_interruptions,omitempty"`
 	// Rules 3. The times in which an interruption that is no longer recent may have hidden a running relay, oldest first.
 	InterruptedPeriods []*v1.Period `protobuf:"bytes,62,rep,name=interrupted_periods,json=interruptedPeriods,proto3" json:"interrupted_periods,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rules 3. See NetworkStatus. Each change number is this count after the last change of its subject, or 0.
+	ChangeCount uint64 `protobuf:"varint,63,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// Rules 3. Of the launch time and the admin key.
+	AdminChangeNumber uint64 `protobuf:"varint,64,opt,name=admin_change_number,json=adminChangeNumber,proto3" json:"admin_change_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -278,6 +282,73 @@ func (x *StateHeader) GetInterruptedPeriods() []*v1.Period {
 	return nil
 }
 
+func (x *StateHeader) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *StateHeader) GetAdminChangeNumber() uint64 {
+	if x != nil {
+		return x.AdminChangeNumber
+	}
+	return 0
+}
+
+// SponsorChangeNumbers follows its Sponsor, unless both are 0. See StateHeader.change_count.
+type SponsorChangeNumbers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Admission     uint64                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	Services      uint64                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SponsorChangeNumbers) Reset() {
+	*x = SponsorChangeNumbers{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SponsorChangeNumbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SponsorChangeNumbers) ProtoMessage() {}
+
+func (x *SponsorChangeNumbers) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SponsorChangeNumbers.ProtoReflect.Descriptor instead.
+func (*SponsorChangeNumbers) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SponsorChangeNumbers) GetAdmission() uint64 {
+	if x != nil {
+		return x.Admission
+	}
+	return 0
+}
+
+func (x *SponsorChangeNumbers) GetServices() uint64 {
+	if x != nil {
+		return x.Services
+	}
+	return 0
+}
+
 // Interruption is a late round or an election, which may have lost keepalives from start_ms on.
 type Interruption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +360,7 @@ type Interruption struct {
 
 func (x *Interruption) Reset() {
 	*x = Interruption{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +372,7 @@ func (x *Interruption) String() string {
 func (*Interruption) ProtoMessage() {}
 
 func (x *Interruption) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +385,7 @@ func (x *Interruption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
 func (*Interruption) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Interruption) GetStartMs() int64 {
@@ -342,7 +413,7 @@ type PendingReplacement struct {
 
 func (x *PendingReplacement) Reset() {
 	*x = PendingReplacement{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +425,7 @@ func (x *PendingReplacement) String() string {
 func (*PendingReplacement) ProtoMessage() {}
 
 func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +438,7 @@ func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingReplacement.ProtoReflect.Descriptor instead.
 func (*PendingReplacement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PendingReplacement) GetAddedId() uint64 {
@@ -396,7 +467,7 @@ type JoinedEpochs struct {
 
 func (x *JoinedEpochs) Reset() {
 	*x = JoinedEpochs{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +479,7 @@ func (x *JoinedEpochs) String() string {
 func (*JoinedEpochs) ProtoMessage() {}
 
 func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +492,7 @@ func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedEpochs.ProtoReflect.Descriptor instead.
 func (*JoinedEpochs) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JoinedEpochs) GetFirstEpoch() uint64 {
@@ -449,7 +520,7 @@ type UnobservedPeriod struct {
 
 func (x *UnobservedPeriod) Reset() {
 	*x = UnobservedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +532,7 @@ func (x *UnobservedPeriod) String() string {
 func (*UnobservedPeriod) ProtoMessage() {}
 
 func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +545,7 @@ func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnobservedPeriod.ProtoReflect.Descriptor instead.
 func (*UnobservedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnobservedPeriod) GetPeriod() *v1.Period {
@@ -509,7 +580,7 @@ type PendingDraw struct {
 
 func (x *PendingDraw) Reset() {
 	*x = PendingDraw{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +592,7 @@ func (x *PendingDraw) String() string {
 func (*PendingDraw) ProtoMessage() {}
 
 func (x *PendingDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +605,7 @@ func (x *PendingDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDraw.ProtoReflect.Descriptor instead.
 func (*PendingDraw) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingDraw) GetRound() uint64 {
@@ -589,7 +660,7 @@ type DrawCandidate struct {
 
 func (x *DrawCandidate) Reset() {
 	*x = DrawCandidate{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +672,7 @@ func (x *DrawCandidate) String() string {
 func (*DrawCandidate) ProtoMessage() {}
 
 func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +685,7 @@ func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawCandidate.ProtoReflect.Descriptor instead.
 func (*DrawCandidate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrawCandidate) GetRelayId() uint32 {
@@ -690,7 +761,7 @@ type DrawStream struct {
 
 func (x *DrawStream) Reset() {
 	*x = DrawStream{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +773,7 @@ func (x *DrawStream) String() string {
 func (*DrawStream) ProtoMessage() {}
 
 func (x *DrawStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +786,7 @@ func (x *DrawStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStream.ProtoReflect.Descriptor instead.
 func (*DrawStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrawStream) GetStreamId() uint32 {
@@ -823,13 +894,16 @@ type RelayState struct {
 	EarlierReductions []*StakeReduction `protobuf:"bytes,32,rep,name=earlier_reductions,json=earlierReductions,proto3" json:"earlier_reductions,omitempty"`
 	// Rules 3. A jury could not reach the relay while it sent keepalives, so a return from an absence ends no suspension.
 	SuspendedWhilePresent bool `protobuf:"varint,33,opt,name=suspended_while_present,json=suspendedWhilePresent,proto3" json:"suspended_while_present,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Rules 3. See StateHeader.change_count. They are separate so that a leaked node key cannot delay its replacement.
+	MaintenanceChangeNumber uint64 `protobuf:"varint,34,opt,name=maintenance_change_number,json=maintenanceChangeNumber,proto3" json:"maintenance_change_number,omitempty"`
+	SettingsChangeNumber    uint64 `protobuf:"varint,35,opt,name=settings_change_number,json=settingsChangeNumber,proto3" json:"settings_change_number,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +915,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +928,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayState) GetRecord() *v1.Relay {
@@ -1060,6 +1134,20 @@ func (x *RelayState) GetSuspendedWhilePresent() bool {
 	return false
 }
 
+func (x *RelayState) GetMaintenanceChangeNumber() uint64 {
+	if x != nil {
+		return x.MaintenanceChangeNumber
+	}
+	return 0
+}
+
+func (x *RelayState) GetSettingsChangeNumber() uint64 {
+	if x != nil {
+		return x.SettingsChangeNumber
+	}
+	return 0
+}
+
 // StakeReduction is stake that returns to its owner at the start of epoch.
 type StakeReduction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,7 +1159,7 @@ type StakeReduction struct {
 
 func (x *StakeReduction) Reset() {
 	*x = StakeReduction{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1171,7 @@ func (x *StakeReduction) String() string {
 func (*StakeReduction) ProtoMessage() {}
 
 func (x *StakeReduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1184,7 @@ func (x *StakeReduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StakeReduction.ProtoReflect.Descriptor instead.
 func (*StakeReduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StakeReduction) GetAmount() uint64 {
@@ -1126,7 +1214,7 @@ type UndecidedTime struct {
 
 func (x *UndecidedTime) Reset() {
 	*x = UndecidedTime{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1226,7 @@ func (x *UndecidedTime) String() string {
 func (*UndecidedTime) ProtoMessage() {}
 
 func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1239,7 @@ func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndecidedTime.ProtoReflect.Descriptor instead.
 func (*UndecidedTime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndecidedTime) GetPeriod() *v1.Period {
@@ -1188,7 +1276,7 @@ type PendingReturn struct {
 
 func (x *PendingReturn) Reset() {
 	*x = PendingReturn{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1288,7 @@ func (x *PendingReturn) String() string {
 func (*PendingReturn) ProtoMessage() {}
 
 func (x *PendingReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1301,7 @@ func (x *PendingReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingReturn.ProtoReflect.Descriptor instead.
 func (*PendingReturn) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingReturn) GetRelayId() uint32 {
@@ -1247,7 +1335,7 @@ type StreamPrice struct {
 
 func (x *StreamPrice) Reset() {
 	*x = StreamPrice{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1347,7 @@ func (x *StreamPrice) String() string {
 func (*StreamPrice) ProtoMessage() {}
 
 func (x *StreamPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1360,7 @@ func (x *StreamPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPrice.ProtoReflect.Descriptor instead.
 func (*StreamPrice) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamPrice) GetStreamId() uint32 {
@@ -1300,7 +1388,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1400,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1413,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -1359,7 +1447,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1459,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1472,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1430,14 +1518,16 @@ type StreamState struct {
 	// When the sponsor last found that the publisher of an expired rate had stopped.
 	PublisherStoppedAtMs int64 `protobuf:"varint,16,opt,name=publisher_stopped_at_ms,json=publisherStoppedAtMs,proto3" json:"publisher_stopped_at_ms,omitempty"`
 	// Stream.relay_ids at the closure.
-	LastRelayIds  []uint32 `protobuf:"varint,17,rep,packed,name=last_relay_ids,json=lastRelayIds,proto3" json:"last_relay_ids,omitempty"`
+	LastRelayIds []uint32 `protobuf:"varint,17,rep,packed,name=last_relay_ids,json=lastRelayIds,proto3" json:"last_relay_ids,omitempty"`
+	// See StateHeader.change_count.
+	ChangeNumber  uint64 `protobuf:"varint,18,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1539,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1552,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1577,6 +1667,13 @@ func (x *StreamState) GetLastRelayIds() []uint32 {
 	return nil
 }
 
+func (x *StreamState) GetChangeNumber() uint64 {
+	if x != nil {
+		return x.ChangeNumber
+	}
+	return 0
+}
+
 // Price pays pay_per_epoch / relay_count for one position and epoch.
 type Price struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1590,7 +1687,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1699,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1712,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1652,7 +1749,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1761,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1774,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1712,7 +1809,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1821,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1834,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1767,7 +1864,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1876,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1889,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1832,7 +1929,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1941,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1954,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1910,7 +2007,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2019,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2032,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1977,7 +2074,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2086,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2099,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -2031,6 +2128,7 @@ type SnapshotRecord struct {
 	//	*SnapshotRecord_Publisher
 	//	*SnapshotRecord_Sponsor
 	//	*SnapshotRecord_KeyEscrow
+	//	*SnapshotRecord_SponsorChangeNumbers
 	//	*SnapshotRecord_Relay
 	//	*SnapshotRecord_Stream
 	//	*SnapshotRecord_Request
@@ -2042,7 +2140,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2152,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2165,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -2135,6 +2233,15 @@ func (x *SnapshotRecord) GetKeyEscrow() *v1.KeyEscrow {
 	if x != nil {
 		if x, ok := x.Kind.(*SnapshotRecord_KeyEscrow); ok {
 			return x.KeyEscrow
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotRecord) GetSponsorChangeNumbers() *SponsorChangeNumbers {
+	if x != nil {
+		if x, ok := x.Kind.(*SnapshotRecord_SponsorChangeNumbers); ok {
+			return x.SponsorChangeNumbers
 		}
 	}
 	return nil
@@ -2208,6 +2315,10 @@ type SnapshotRecord_KeyEscrow struct {
 	KeyEscrow *v1.KeyEscrow `protobuf:"bytes,11,opt,name=key_escrow,json=keyEscrow,proto3,oneof"`
 }
 
+type SnapshotRecord_SponsorChangeNumbers struct {
+	SponsorChangeNumbers *SponsorChangeNumbers `protobuf:"bytes,12,opt,name=sponsor_change_numbers,json=sponsorChangeNumbers,proto3,oneof"`
+}
+
 type SnapshotRecord_Relay struct {
 	Relay *RelayState `protobuf:"bytes,5,opt,name=relay,proto3,oneof"`
 }
@@ -2239,6 +2350,8 @@ func (*SnapshotRecord_Sponsor) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_KeyEscrow) isSnapshotRecord_Kind() {}
 
+func (*SnapshotRecord_SponsorChangeNumbers) isSnapshotRecord_Kind() {}
+
 func (*SnapshotRecord_Relay) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_Stream) isSnapshotRecord_Kind() {}
@@ -2259,7 +2372,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2384,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2397,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -2318,7 +2431,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2443,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2456,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -2357,7 +2470,8 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xea\t\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xbd\n" +
+	"\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2388,7 +2502,12 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12last_contact_round\x183 \x01(\x04R\x10lastContactRound\x12E\n" +
 	"\x0fpending_returns\x18< \x03(\v2\x1c.streamjury.v1.PendingReturnR\x0ependingReturns\x12N\n" +
 	"\x14recent_interruptions\x18= \x03(\v2\x1b.streamjury.v1.InterruptionR\x13recentInterruptions\x12F\n" +
-	"\x13interrupted_periods\x18> \x03(\v2\x15.streamjury.v1.PeriodR\x12interruptedPeriods\"?\n" +
+	"\x13interrupted_periods\x18> \x03(\v2\x15.streamjury.v1.PeriodR\x12interruptedPeriods\x12!\n" +
+	"\fchange_count\x18? \x01(\x04R\vchangeCount\x12.\n" +
+	"\x13admin_change_number\x18@ \x01(\x04R\x11adminChangeNumber\"P\n" +
+	"\x14SponsorChangeNumbers\x12\x1c\n" +
+	"\tadmission\x18\x01 \x01(\x04R\tadmission\x12\x1a\n" +
+	"\bservices\x18\x02 \x01(\x04R\bservices\"?\n" +
 	"\fInterruption\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"h\n" +
@@ -2431,8 +2550,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xb5\n" +
-	"\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xa7\v\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2467,7 +2585,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x16awaits_first_keepalive\x18\x1e \x01(\bR\x14awaitsFirstKeepalive\x129\n" +
 	"\x19shared_outage_start_round\x18\x1f \x01(\x04R\x16sharedOutageStartRound\x12L\n" +
 	"\x12earlier_reductions\x18  \x03(\v2\x1d.streamjury.v1.StakeReductionR\x11earlierReductions\x126\n" +
-	"\x17suspended_while_present\x18! \x01(\bR\x15suspendedWhilePresentJ\x04\b\x14\x10\x15\">\n" +
+	"\x17suspended_while_present\x18! \x01(\bR\x15suspendedWhilePresent\x12:\n" +
+	"\x19maintenance_change_number\x18\" \x01(\x04R\x17maintenanceChangeNumber\x124\n" +
+	"\x16settings_change_number\x18# \x01(\x04R\x14settingsChangeNumberJ\x04\b\x14\x10\x15\">\n" +
 	"\x0eStakeReduction\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8a\x01\n" +
@@ -2489,7 +2609,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\x89\x06\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xae\x06\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -2508,7 +2628,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12carried_service_ms\x18\x0e \x01(\x03R\x10carriedServiceMs\x122\n" +
 	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\x125\n" +
 	"\x17publisher_stopped_at_ms\x18\x10 \x01(\x03R\x14publisherStoppedAtMs\x12$\n" +
-	"\x0elast_relay_ids\x18\x11 \x03(\rR\flastRelayIdsJ\x04\b\r\x10\x0e\"q\n" +
+	"\x0elast_relay_ids\x18\x11 \x03(\rR\flastRelayIds\x12#\n" +
+	"\rchange_number\x18\x12 \x01(\x04R\fchangeNumberJ\x04\b\r\x10\x0e\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +
@@ -2541,7 +2662,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rUsedAllowance\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\x90\x05\n" +
+	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\xed\x05\n" +
 	"\x0eSnapshotRecord\x12=\n" +
 	"\bpreamble\x18\x01 \x01(\v2\x1f.streamjury.v1.SnapshotPreambleH\x00R\bpreamble\x124\n" +
 	"\x06header\x18\x02 \x01(\v2\x1a.streamjury.v1.StateHeaderH\x00R\x06header\x122\n" +
@@ -2551,7 +2672,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	" \x01(\v2\x1e.streamjury.v1.PublisherRecordH\x00R\tpublisher\x122\n" +
 	"\asponsor\x18\x04 \x01(\v2\x16.streamjury.v1.SponsorH\x00R\asponsor\x129\n" +
 	"\n" +
-	"key_escrow\x18\v \x01(\v2\x18.streamjury.v1.KeyEscrowH\x00R\tkeyEscrow\x121\n" +
+	"key_escrow\x18\v \x01(\v2\x18.streamjury.v1.KeyEscrowH\x00R\tkeyEscrow\x12[\n" +
+	"\x16sponsor_change_numbers\x18\f \x01(\v2#.streamjury.v1.SponsorChangeNumbersH\x00R\x14sponsorChangeNumbers\x121\n" +
 	"\x05relay\x18\x05 \x01(\v2\x19.streamjury.v1.RelayStateH\x00R\x05relay\x124\n" +
 	"\x06stream\x18\x06 \x01(\v2\x1a.streamjury.v1.StreamStateH\x00R\x06stream\x128\n" +
 	"\arequest\x18\a \x01(\v2\x1c.streamjury.v1.RequestRecordH\x00R\arequest\x124\n" +
@@ -2577,101 +2699,103 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
-	(*Interruption)(nil),         // 1: streamjury.v1.Interruption
-	(*PendingReplacement)(nil),   // 2: streamjury.v1.PendingReplacement
-	(*JoinedEpochs)(nil),         // 3: streamjury.v1.JoinedEpochs
-	(*UnobservedPeriod)(nil),     // 4: streamjury.v1.UnobservedPeriod
-	(*PendingDraw)(nil),          // 5: streamjury.v1.PendingDraw
-	(*DrawCandidate)(nil),        // 6: streamjury.v1.DrawCandidate
-	(*DrawStream)(nil),           // 7: streamjury.v1.DrawStream
-	(*RelayState)(nil),           // 8: streamjury.v1.RelayState
-	(*StakeReduction)(nil),       // 9: streamjury.v1.StakeReduction
-	(*UndecidedTime)(nil),        // 10: streamjury.v1.UndecidedTime
-	(*PendingReturn)(nil),        // 11: streamjury.v1.PendingReturn
-	(*StreamPrice)(nil),          // 12: streamjury.v1.StreamPrice
-	(*Outage)(nil),               // 13: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 14: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 15: streamjury.v1.StreamState
-	(*Price)(nil),                // 16: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 17: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 18: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 19: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 20: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 21: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 22: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 23: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 24: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 25: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 26: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 27: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 28: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 29: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 30: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 31: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 32: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 33: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 34: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 35: streamjury.v1.Sponsor
-	(*v1.KeyEscrow)(nil),         // 36: streamjury.v1.KeyEscrow
-	(*v1.CourtSnapshot)(nil),     // 37: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 38: streamjury.v1.Movement
+	(*SponsorChangeNumbers)(nil), // 1: streamjury.v1.SponsorChangeNumbers
+	(*Interruption)(nil),         // 2: streamjury.v1.Interruption
+	(*PendingReplacement)(nil),   // 3: streamjury.v1.PendingReplacement
+	(*JoinedEpochs)(nil),         // 4: streamjury.v1.JoinedEpochs
+	(*UnobservedPeriod)(nil),     // 5: streamjury.v1.UnobservedPeriod
+	(*PendingDraw)(nil),          // 6: streamjury.v1.PendingDraw
+	(*DrawCandidate)(nil),        // 7: streamjury.v1.DrawCandidate
+	(*DrawStream)(nil),           // 8: streamjury.v1.DrawStream
+	(*RelayState)(nil),           // 9: streamjury.v1.RelayState
+	(*StakeReduction)(nil),       // 10: streamjury.v1.StakeReduction
+	(*UndecidedTime)(nil),        // 11: streamjury.v1.UndecidedTime
+	(*PendingReturn)(nil),        // 12: streamjury.v1.PendingReturn
+	(*StreamPrice)(nil),          // 13: streamjury.v1.StreamPrice
+	(*Outage)(nil),               // 14: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 15: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 16: streamjury.v1.StreamState
+	(*Price)(nil),                // 17: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 18: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 19: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 20: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 21: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 22: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 23: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 24: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 25: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 26: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 27: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 28: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 29: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 30: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 31: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 32: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 33: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 34: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 35: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 36: streamjury.v1.Sponsor
+	(*v1.KeyEscrow)(nil),         // 37: streamjury.v1.KeyEscrow
+	(*v1.CourtSnapshot)(nil),     // 38: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 39: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	26, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	27, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	4,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
-	5,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
-	3,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
-	2,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
-	11, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
-	1,  // 7: streamjury.v1.StateHeader.recent_interruptions:type_name -> streamjury.v1.Interruption
-	28, // 8: streamjury.v1.StateHeader.interrupted_periods:type_name -> streamjury.v1.Period
-	26, // 9: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	28, // 10: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	6,  // 11: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	7,  // 12: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	29, // 13: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	14, // 14: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	13, // 15: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	30, // 16: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	10, // 17: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	10, // 18: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
-	10, // 19: streamjury.v1.RelayState.reclaimable_time:type_name -> streamjury.v1.UndecidedTime
-	9,  // 20: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
-	28, // 21: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
-	12, // 22: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
-	28, // 23: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
-	16, // 24: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
-	31, // 25: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	19, // 26: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	18, // 27: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	32, // 28: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	17, // 29: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	28, // 30: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	16, // 31: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	16, // 32: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	33, // 33: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	24, // 34: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	27, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	28, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	5,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
+	6,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
+	4,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
+	3,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
+	12, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
+	2,  // 7: streamjury.v1.StateHeader.recent_interruptions:type_name -> streamjury.v1.Interruption
+	29, // 8: streamjury.v1.StateHeader.interrupted_periods:type_name -> streamjury.v1.Period
+	27, // 9: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	29, // 10: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	7,  // 11: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	8,  // 12: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	30, // 13: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	15, // 14: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	14, // 15: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	31, // 16: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	11, // 17: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	11, // 18: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
+	11, // 19: streamjury.v1.RelayState.reclaimable_time:type_name -> streamjury.v1.UndecidedTime
+	10, // 20: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
+	29, // 21: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
+	13, // 22: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
+	29, // 23: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
+	17, // 24: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	32, // 25: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	20, // 26: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	19, // 27: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	33, // 28: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	18, // 29: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	29, // 30: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	17, // 31: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	17, // 32: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	34, // 33: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	25, // 34: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
 	0,  // 35: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	34, // 36: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	22, // 37: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	21, // 38: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	35, // 39: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	36, // 40: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	8,  // 41: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	15, // 42: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	20, // 43: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	37, // 44: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	25, // 45: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	38, // 46: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 36: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	23, // 37: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	22, // 38: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	36, // 39: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	37, // 40: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	1,  // 41: streamjury.v1.SnapshotRecord.sponsor_change_numbers:type_name -> streamjury.v1.SponsorChangeNumbers
+	9,  // 42: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	16, // 43: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	21, // 44: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	38, // 45: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	26, // 46: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	39, // 47: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2679,7 +2803,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[23].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[24].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2687,6 +2811,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 		(*SnapshotRecord_Publisher)(nil),
 		(*SnapshotRecord_Sponsor)(nil),
 		(*SnapshotRecord_KeyEscrow)(nil),
+		(*SnapshotRecord_SponsorChangeNumbers)(nil),
 		(*SnapshotRecord_Relay)(nil),
 		(*SnapshotRecord_Stream)(nil),
 		(*SnapshotRecord_Request)(nil),
@@ -2698,7 +2823,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ func (m *StateHeader) CloneVT() *StateHeader {
 	r.PendingReplacement = m.PendingReplacement.CloneVT()
 	r.LastContactAtMs = m.LastContactAtMs
 	r.LastContactRound = m.LastContactRound
+	r.ChangeCount = m.ChangeCount
+	r.AdminChangeNumber = m.AdminChangeNumber
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*v1.LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -100,6 +102,24 @@ func (m *StateHeader) CloneVT() *StateHeader {
 }
 
 func (m *StateHeader) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SponsorChangeNumbers) CloneVT() *SponsorChangeNumbers {
+	if m == nil {
+		return (*SponsorChangeNumbers)(nil)
+	}
+	r := new(SponsorChangeNumbers)
+	r.Admission = m.Admission
+	r.Services = m.Services
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SponsorChangeNumbers) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -285,6 +305,8 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.AwaitsFirstKeepalive = m.AwaitsFirstKeepalive
 	r.SharedOutageStartRound = m.SharedOutageStartRound
 	r.SuspendedWhilePresent = m.SuspendedWhilePresent
+	r.MaintenanceChangeNumber = m.MaintenanceChangeNumber
+	r.SettingsChangeNumber = m.SettingsChangeNumber
 	if rhs := m.RecentPay; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -489,6 +511,7 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.KeyChange = m.KeyChange.CloneVT()
 	r.CarriedServiceMs = m.CarriedServiceMs
 	r.PublisherStoppedAtMs = m.PublisherStoppedAtMs
+	r.ChangeNumber = m.ChangeNumber
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -773,6 +796,15 @@ func (m *SnapshotRecord_KeyEscrow) CloneVT() isSnapshotRecord_Kind {
 	return r
 }
 
+func (m *SnapshotRecord_SponsorChangeNumbers) CloneVT() isSnapshotRecord_Kind {
+	if m == nil {
+		return (*SnapshotRecord_SponsorChangeNumbers)(nil)
+	}
+	r := new(SnapshotRecord_SponsorChangeNumbers)
+	r.SponsorChangeNumbers = m.SponsorChangeNumbers.CloneVT()
+	return r
+}
+
 func (m *SnapshotRecord_Relay) CloneVT() isSnapshotRecord_Kind {
 	if m == nil {
 		return (*SnapshotRecord_Relay)(nil)
@@ -1023,11 +1055,39 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 			}
 		}
 	}
+	if this.ChangeCount != that.ChangeCount {
+		return false
+	}
+	if this.AdminChangeNumber != that.AdminChangeNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StateHeader) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StateHeader)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SponsorChangeNumbers) EqualVT(that *SponsorChangeNumbers) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Admission != that.Admission {
+		return false
+	}
+	if this.Services != that.Services {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SponsorChangeNumbers) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SponsorChangeNumbers)
 	if !ok {
 		return false
 	}
@@ -1395,6 +1455,12 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 	if this.SuspendedWhilePresent != that.SuspendedWhilePresent {
 		return false
 	}
+	if this.MaintenanceChangeNumber != that.MaintenanceChangeNumber {
+		return false
+	}
+	if this.SettingsChangeNumber != that.SettingsChangeNumber {
+		return false
+	}
 	if len(this.Undecided) != len(that.Undecided) {
 		return false
 	}
@@ -1750,6 +1816,9 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ChangeNumber != that.ChangeNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2242,6 +2311,31 @@ func (this *SnapshotRecord_KeyEscrow) EqualVT(thatIface isSnapshotRecord_Kind) b
 	return true
 }
 
+func (this *SnapshotRecord_SponsorChangeNumbers) EqualVT(thatIface isSnapshotRecord_Kind) bool {
+	that, ok := thatIface.(*SnapshotRecord_SponsorChangeNumbers)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SponsorChangeNumbers, that.SponsorChangeNumbers; p != q {
+		if p == nil {
+			p = &SponsorChangeNumbers{}
+		}
+		if q == nil {
+			q = &SponsorChangeNumbers{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SnapshotPreamble) EqualVT(that *SnapshotPreamble) bool {
 	if this == that {
 		return true
@@ -2329,6 +2423,20 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdminChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdminChangeNumber))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.InterruptedPeriods) > 0 {
 		for iNdEx := len(m.InterruptedPeriods) - 1; iNdEx >= 0; iNdEx-- {
@@ -2543,6 +2651,49 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SponsorChangeNumbers) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SponsorChangeNumbers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SponsorChangeNumbers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Services != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Services))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Admission != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3049,6 +3200,20 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.SettingsChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsChangeNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MaintenanceChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceChangeNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SuspendedWhilePresent {
 		i--
@@ -3592,6 +3757,13 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.LastRelayIds) > 0 {
 		var pksize2 int
@@ -4396,6 +4568,25 @@ func (m *SnapshotRecord_KeyEscrow) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SnapshotRecord_SponsorChangeNumbers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SnapshotRecord_SponsorChangeNumbers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SponsorChangeNumbers != nil {
+		size, err := m.SponsorChangeNumbers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SnapshotPreamble) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4601,6 +4792,28 @@ func (m *StateHeader) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
+	}
+	if m.AdminChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdminChangeNumber))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SponsorChangeNumbers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Admission != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Admission))
+	}
+	if m.Services != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Services))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4868,6 +5081,12 @@ func (m *RelayState) SizeVT() (n int) {
 	if m.SuspendedWhilePresent {
 		n += 3
 	}
+	if m.MaintenanceChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceChangeNumber))
+	}
+	if m.SettingsChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettingsChangeNumber))
+	}
 	if len(m.Undecided) > 0 {
 		for _, e := range m.Undecided {
 			l = e.SizeVT()
@@ -5088,6 +5307,9 @@ func (m *StreamState) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5377,6 +5599,18 @@ func (m *SnapshotRecord_KeyEscrow) SizeVT() (n int) {
 	_ = l
 	if m.KeyEscrow != nil {
 		l = m.KeyEscrow.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SnapshotRecord_SponsorChangeNumbers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SponsorChangeNumbers != nil {
+		l = m.SponsorChangeNumbers.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6098,6 +6332,133 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminChangeNumber", wireType)
+			}
+			m.AdminChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdminChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SponsorChangeNumbers) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SponsorChangeNumbers: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SponsorChangeNumbers: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)
+			}
+			m.Admission = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Admission |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Services", wireType)
+			}
+			m.Services = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Services |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7772,6 +8133,44 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SuspendedWhilePresent = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceChangeNumber", wireType)
+			}
+			m.MaintenanceChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsChangeNumber", wireType)
+			}
+			m.SettingsChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Undecided", wireType)
@@ -9189,6 +9588,25 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastRelayIds", wireType)
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeNumber", wireType)
+			}
+			m.ChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10569,6 +10987,47 @@ func (m *SnapshotRecord) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &SnapshotRecord_KeyEscrow{KeyEscrow: v}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SponsorChangeNumbers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*SnapshotRecord_SponsorChangeNumbers); ok {
+				if err := oneof.SponsorChangeNumbers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SponsorChangeNumbers{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &SnapshotRecord_SponsorChangeNumbers{SponsorChangeNumbers: v}
 			}
 			iNdEx = postIndex
 		default:
