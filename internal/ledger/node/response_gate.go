@@ -82,8 +82,14 @@ type gatedStream struct {
 	isFileConfirmed bool
 }
 
+// confirmedMessage wraps a message whose content was read before an earlier message of its stream passed the gate.
+type confirmedMessage struct{ message any }
+
 // Send implements connect.StreamingHandlerConn.
 func (s *gatedStream) Send(message any) error {
+	if confirmed, isConfirmed := message.(confirmedMessage); isConfirmed {
+		return s.StreamingHandlerConn.Send(confirmed.message)
+	}
 	if !s.isFileConfirmed {
 		if err := s.waitForMajority(); err != nil {
 			return err

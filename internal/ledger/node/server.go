@@ -60,6 +60,10 @@ func sendMessage[Message any, Pointer interface {
 	if message.SizeVT() < largeMessageBytes {
 		return stream.Send(message)
 	}
+	return sendWithDeadline(ctx, stream.Conn(), message)
+}
+
+func sendWithDeadline(ctx context.Context, stream connect.StreamingHandlerConn, message any) error {
 	response := getCaller(ctx).response
 	if err := response.SetWriteDeadline(time.Now().Add(stalledWriteTimeout)); err != nil {
 		return err

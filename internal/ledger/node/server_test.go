@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -25,6 +26,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -169,4 +171,31 @@ func TestRunNamesTheCauseOfABadConfiguration(t *testing.T) {
 	require.ErrorContains(t, run(running.Key, ""), "data directory")
 	require.ErrorContains(t, run(identity.GenerateKey(), t.TempDir()), "belongs to no ledger member")
 	require.ErrorContains(t, run(running.Key, running.DataDirectory), "another node may be using")
+}
+
+func TestLargeWatchUpdateArrivesInSmallMessages(t *testing.T) {
+	t.Parallel()
+	const streamCount, maxMessageBytes = 600, 20 << 10
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	sponsor, creation := cluster.AddSponsor("acme", "127.0.0.1:1"), new(apiv1.CreateStreams)
+	var expectedIDs, actualIDs []uint32
+	for index := range uint32(streamCount) {
+		settings := &apiv1.StreamSettings{Name: fmt.Sprint("s", index), PublisherKey: sponsor.Key.Public().Bytes(), RelayCount: 5, PayPerEpoch: 1, DeadlineMs: 5000}
+		creation.Streams, expectedIDs = append(creation.Streams, &apiv1.StreamOrder{Settings: settings, TotalFunding: 1}), append(expectedIDs, index+1)
+	}
+	cluster.Submit(sponsor.Key, transaction.NewBody(creation))
+	filter := &apiv1.WatchFilter{Role: &apiv1.WatchFilter_SponsorKey{SponsorKey: sponsor.Key.Public().Bytes()}}
+	stream, err := newRawClient(cluster, 1).Watch(cluster.NewContext(), &apiv1.WatchRequest{Filter: filter})
+	require.NoError(t, err)
+	var sponsorCount int
+	for continues := true; continues; continues = stream.Msg().Continues {
+		require.True(t, stream.Receive(), stream.Err())
+		require.Less(t, stream.Msg().SizeVT(), maxMessageBytes)
+		sponsorCount += len(stream.Msg().Sponsors)
+		for _, route := range stream.Msg().Routes {
+			actualIDs = append(actualIDs, route.StreamId)
+		}
+	}
+	require.Equal(t, expectedIDs, actualIDs)
+	require.Equal(t, 1, sponsorCount)
 }

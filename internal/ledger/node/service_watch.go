@@ -72,7 +72,7 @@ func (s *service) Watch(ctx context.Context, request *apiv1.WatchRequest, stream
 	defer watcher.Close()
 	return s.runWatch(ctx, func() (<-chan struct{}, error) {
 		s.metrics.watchUpdates.Inc()
-		return watcher.Woken(), watcher.SendUpdate(func(part *apiv1.WatchUpdate) error { return sendMessage(ctx, stream, part) })
+		return watcher.Woken(), watcher.SendUpdate(func(part *apiv1.WatchUpdate) error { return sendWatchPart(ctx, stream, part) })
 	})
 }
 
