@@ -425,6 +425,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Sixteen reconnections erase a relay's earlier service in a ledger outage](bugs/reconnections-erase-service.md)
 - [A receipt counts the time until the subscriber's next dial as the relay's outage](bugs/redial-delay-counts-as-outage.md)
 - [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
+- [A closed stream's last route loses its earlier publisher keys at the refund](bugs/refund-drops-earlier-keys.md)
 - [A relay that has left and restarted hides a takeover](bugs/refusal-without-proof-hides-takeover.md)
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)

@@ -87,3 +87,18 @@ func TestClosedStreamKeepsItsLastRelays(t *testing.T) {
 		return slices.EqualFunc(open.GetRelays(), forkNetwork(t, network).GetLastRoute(1).GetRelays(), (*apiv1.RelayEndpoint).EqualVT)
 	})
 }
+
+func TestLastRouteKeepsItsEarlierPublisherKeysAfterTheRefund(t *testing.T) {
+	for _, changeCount := range []int{2, protocol.MaxEarlierKeyCount + 3} {
+		network := launchNetworkWithRules(t, 3, 5, largeStake, newOrder("quotes", 5, 500, 5000))
+		for index := range changeCount {
+			require.Zero(t, submitPublisherKey(network, statetest.DeriveKey(fmt.Sprint("publisher ", index))))
+		}
+		expectedKeys := network.GetStreamRoute(1).GetEarlierPublisherKeys()
+		require.NotEmpty(t, expectedKeys)
+		network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+		network.AdvanceEpochs(2)
+		require.Equal(t, apiv1.StreamStatus_STREAM_STATUS_CLOSED, network.GetStream(1).Status)
+		require.Equal(t, expectedKeys, forkNetwork(t, network).GetLastRoute(1).GetEarlierPublisherKeys())
+	}
+}

@@ -179,7 +179,9 @@ func (s *State) refundDeposit(closed *stream) {
 	record, owner := closed.Record, lookUp(s.sponsors, closed.Record.SponsorId)
 	s.refundAmount(closed, record.Deposit)
 	record.Status = apiv1.StreamStatus_STREAM_STATUS_CLOSED
-	closed.UnreportedService, closed.FormerPublisherKeys = nil, nil
+	closed.UnreportedService = nil
+	// The last route lists the keys that precede the previous one.
+	closed.FormerPublisherKeys = slices.Delete(closed.FormerPublisherKeys, 0, max(0, len(closed.FormerPublisherKeys)-1-protocol.MaxEarlierKeyCount))
 	s.totals.liveStreamCount--
 	s.liveStreamCounts[closed.getPublisherKey()]--
 	owner.liveStreamCount--
