@@ -141,7 +141,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [After `ledger salvage` as root, a node whose lock file was missing cannot start](bugs/salvage-as-root-locks-out-the-node.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -487,6 +486,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A change of the route gives a small relay more subscribers than its capacity, and burns its pay](bugs/route-change-overfills-small-relay.md)
 - [A clean restart of the publisher just after a relay's restart reports a possible gap](bugs/run-end-from-peer-leaves-no-witness.md)
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
+- [After `ledger salvage` as root, a node whose lock file was missing cannot start](bugs/salvage-as-root-locks-out-the-node.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
 - [`ledger salvage` fails on a full disk if the lock file is missing](bugs/salvage-needs-space-for-lock-file.md)
 - [`ledger salvage` fails on a full disk, and modifies the only copy](bugs/salvage-needs-writable-disk.md)

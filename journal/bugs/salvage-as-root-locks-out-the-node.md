@@ -1,6 +1,6 @@
 # After `ledger salvage` as root, a node whose lock file was missing cannot start
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on real processes.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause** (read). `lockForReading` (internal/ledger/node/offline.go) creates a missing lock file, which then belongs to root. The [fix for `init`, `restore` and `repair`](init-as-root-locks-out-the-node.md) does not cover salvage.
 
-**Workaround.** Delete `lock` again while the node is stopped.
+**Fix.** Salvage takes no lock if the file is missing, as it already did on a read-only disk.
 
-**Test.** test/reproductions/tools/salvage-as-root-locks-out-the-node.sh.
+**Cost.** A node can then be started while salvage copies its directory.
+
+**Test.** `TestSalvageCreatesNoLockFile` in internal/ledger/node. The reproduction passed on real processes.

@@ -110,8 +110,12 @@ func SalvageDirectory(
 	})
 }
 
-// lockForReading is lockDirectory, or acquireReadLock if dataDirectory cannot be written. The lock may then be nil.
+// lockForReading is lockDirectory, or acquireReadLock if dataDirectory cannot be written. It returns nil if there is no lock
+// file, because the node's user might be unable to open a new one.
 func lockForReading(fileSystem vfs.FS, dataDirectory string) (io.Closer, error) {
+	if _, err := fileSystem.Stat(filepath.Join(dataDirectory, lockFileName)); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
 	lock, err := lockDirectory(fileSystem, dataDirectory)
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return acquireReadLock(filepath.Join(dataDirectory, lockFileName))

@@ -3,6 +3,8 @@ package node
 import (
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -25,6 +27,15 @@ func TestSalvageNeedsNoSpaceForAMissingLockFile(t *testing.T) {
 		_, err := lockForReading(failingLockFS{vfs.Default, cause}, t.TempDir())
 		require.NoError(t, err)
 	}
-	_, err := lockForReading(failingLockFS{vfs.Default, syscall.EAGAIN}, t.TempDir())
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, lockFileName), nil, 0o600))
+	_, err := lockForReading(failingLockFS{vfs.Default, syscall.EAGAIN}, directory)
 	require.ErrorIs(t, err, syscall.EAGAIN)
+}
+
+func TestSalvageCreatesNoLockFile(t *testing.T) {
+	directory := t.TempDir()
+	_, err := lockForReading(vfs.Default, directory)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, lockFileName))
 }
