@@ -137,7 +137,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [`relay quality --all` ignores `--relay-id`](bugs/quality-ignores-relay-id.md)
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
@@ -412,6 +411,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A burst on a publisher's slow uplink burns the pay of a relay that carries two of its streams](bugs/publisher-burst-convicts-shared-relay.md)
 - [A restart during a ledger outage costs a relay about two seconds more than its downtime](bugs/publisher-redial-is-unpaid.md)
 - [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
+- [`relay quality --all` ignores `--relay-id`](bugs/quality-ignores-relay-id.md)
 - [`relay quality --all` lists epoch 1 for a period before the launch](bugs/quality-lists-epoch-outside-period.md)
 - [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
 - [A relay that forwards nothing on quiet streams stays and is paid](bugs/quiet-relay-forwards-nothing.md)

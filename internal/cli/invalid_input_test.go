@@ -22,6 +22,12 @@ func TestEarningsRefuseAnOwnerWithARelayID(t *testing.T) {
 	assert.Equal(t, 2, f.run("relay", "earnings", "--owner", f.sponsor.Public().String(), "--relay-id", "1").exitCode)
 }
 
+func TestQualityRefusesAllWithARelayID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	assert.Equal(t, 2, f.run("relay", "quality", "--all", "--relay-id", "1").exitCode)
+}
+
 func TestEpochWaitRefusesACountThatOverflows(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, ledgertest.Config{})

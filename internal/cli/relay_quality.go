@@ -16,6 +16,9 @@ type relayQualityCommand struct {
 }
 
 func (c *relayQualityCommand) Run(s *session) error {
+	if c.All && c.RelayID != 0 {
+		return newUsageError("--all lists every relay, and --relay-id only one: pass only one of them")
+	}
 	requests, err := c.buildRequests(s)
 	if err != nil {
 		return err

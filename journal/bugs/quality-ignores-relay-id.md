@@ -1,6 +1,6 @@
 # `relay quality --all` ignores `--relay-id`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [earnings-ignore-relay-id](earnings-ignore-relay-id.md), on real processes.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause** (read). `buildRequests` (internal/cli/relay_quality.go) consults the relay's selector only without `--all`.
 
-**Test.** test/reproductions/tools/quality-ignores-relay-id.sh.
+**Fix.** The combination exits with 2.
+
+**Test.** `TestQualityRefusesAllWithARelayID` in internal/cli. The reproduction passed on real processes.
