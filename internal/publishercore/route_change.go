@@ -45,6 +45,9 @@ func (s *Stream) SetRoute(now time.Time, route Route) {
 		} else if len(change.pending) == 1 {
 			s.requestProofs()
 		}
+		if s.phase == phaseRunning {
+			s.statement = nil // It states the earlier relay count.
+		}
 	} else if s.isChangingRoute() {
 		change.pending[len(change.pending)-1] = route
 	} else {
@@ -58,6 +61,15 @@ func (s *Stream) SetRoute(now time.Time, route Route) {
 func (s *Stream) HasRelay(relay protocol.RelayID) bool { return s.findFeed(relay) != nil }
 
 func (s *Stream) isChangingRoute() bool { return len(s.routeChange.pending) > 0 }
+
+// updateStatedRelayCount states the largest route under which this publisher may still confirm a message.
+func (s *Stream) updateStatedRelayCount() {
+	count := len(s.feeds)
+	for _, route := range s.routeChange.pending {
+		count = max(count, len(route.Relays))
+	}
+	s.signer.SetRelayCount(uint8(count))
+}
 
 // suspendFeed treats a relay that may have forgotten a run as the successor of one that has crashed.
 func (s *Stream) suspendFeed(suspended *feed) {

@@ -312,3 +312,24 @@ func TestRelayThatFollowedAStandbyAfterItsProofConfirmsNoEarlierMessage(t *testi
 		require.ErrorContains(t, p.flushMessages(), "followed another publisher", "omitsForkEnd is %t", omitsForkEnd)
 	}
 }
+
+func TestStatementsHaveTheLargestRouteThatMayStillConfirm(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	p := w.startPublisher()
+	getStatedCount := func() int {
+		header, err := p.ensureStatement().DecodeHeader()
+		require.NoError(t, err)
+		return header.GetRelayCount()
+	}
+	require.Equal(t, 5, getStatedCount())
+	route := p.route
+	route.Relays = append(slices.Clone(route.Relays), getRelayID(5), getRelayID(6))
+	p.SetRoute(w.now, route)
+	require.Equal(t, 7, getStatedCount(), "a pending rise")
+	p.changeRoute(0, 1, 2)
+	p.publishConfirmed("a")
+	w.waitUntil(func() bool { return !p.isChangingRoute() })
+	p.closeCleanly()
+	require.Equal(t, wire.TypeRunEnd, w.relays[0].latest.Type)
+	require.Equal(t, 3, w.relays[0].latest.GetRelayCount())
+}

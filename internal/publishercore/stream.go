@@ -226,7 +226,7 @@ func (s *Stream) ensureStatement() wire.Frame {
 		return s.statement
 	}
 	publishTime := s.config.GetNetworkTime()
-	if s.phase == phaseClaiming {
+	if s.updateStatedRelayCount(); s.phase == phaseClaiming {
 		s.election.claimMicros = max(publishTime.UnixMicro(), s.election.claimMicros+1)
 		s.statement = s.signer.SignClaim(time.UnixMicro(s.election.claimMicros))
 	} else {
@@ -307,6 +307,7 @@ func (s *Stream) End(now time.Time, cause error) {
 		}
 		s.SealBatch(now)
 		s.phase, s.stopCause = phaseEnding, cause
+		s.updateStatedRelayCount()
 		s.broadcastStatement(now, s.signer.SignRunEndWithRate(s.config.GetNetworkTime(), s.GetRate()))
 		s.actions.HasProgress = true
 	}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/relayclient"
@@ -185,6 +187,21 @@ func TestHeadStaysFinalUntilTheRouteHasTooFewRelays(t *testing.T) {
 	}
 }
 
+func TestMaxRelayCountFallsOnlyToThePublishersCount(t *testing.T) {
+	for statedCount, expectedCount := range map[uint8]int{0: 5, 2: 3, 3: 3, 5: 5, 7: 7} {
+		for _, signStatement := range []func(*wire.Signer, time.Time) wire.Frame{(*wire.Signer).SignHeartbeat, (*wire.Signer).SignRunEnd} {
+			f := newFixture(t, 5)
+			publisher := f.startPublisher(0)
+			f.updateRoute(func(route *apiv1.StreamRoute) { route.Relays = route.Relays[:3] })
+			publisher.run.SetRelayCount(statedCount)
+			publisher.publishFrames(signStatement(publisher.run.Signer, time.Now()))
+			closed := f.closeStream()
+			require.EqualValues(t, expectedCount, closed.MaxRelayCount, "stated count %d", statedCount)
+			require.Equal(t, expectedCount > 3, closed.IsHeadUncertain, "stated count %d", statedCount)
+		}
+	}
+}
+
 func TestOnlyARelayWithARunFileIsAWitnessOfANewStream(t *testing.T) {
 	const emptyFile = `{"format_version": 1, "streams": {}}`
 	for name, test := range map[string]struct {
@@ -240,4 +257,17 @@ func TestRelayConfirmsNoRunWhileItCanNeitherWriteNorRemoveItsRunFile(t *testing.
 
 	require.NoError(t, os.Rename(path, path+".moved"))
 	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetGapEnd() == 0 })
+}
+
+func TestHeadIsFinalAfterAFallOfTheCountThatFollowsTheLastRun(t *testing.T) {
+	f := newFixture(t, 5)
+	publisher := f.startPublisher(0)
+	publisher.run.SetRelayCount(5)
+	publisher.publishFrames(publisher.run.SignRunEnd(time.Now()))
+	f.updateRoute(func(route *apiv1.StreamRoute) { route.Relays = route.Relays[:3] })
+	var violation error
+	if f.closeStream().IsHeadUncertain {
+		violation = errors.New("head_uncertain is set, although the relay has every message")
+	}
+	expectedfailure.Require(t, "relay-count-change-gives-needless-gap", violation)
 }

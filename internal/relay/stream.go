@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -67,7 +68,8 @@ type stream struct {
 	// isWitness is StreamAck.witness.
 	isWitness bool
 	// maxRelayCount is the route's greatest size since the stream was new, or a publisher last showed that the log has all
-	// of its batches. It is 0 if the relay has joined or lost its log since.
+	// of its batches, and at least the size that this publisher stated.
+	// It is 0 if the relay has joined or lost its log since.
 	maxRelayCount int
 	// mayHaveForgotten is StreamAck.may_have_forgotten.
 	mayHaveForgotten bool
@@ -125,7 +127,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
 		st.isHeadRestored, st.mayHaveForgotten = false, false
 		if header.Type != wire.TypeBatch { // It follows every batch that the publisher resends.
-			st.maxRelayCount = protocol.CountRelays(st.route.Load().StreamRoute)
+			st.maxRelayCount = max(protocol.CountRelays(st.route.Load().StreamRoute), cmp.Or(header.GetRelayCount(), st.maxRelayCount))
 		}
 	} else if source == nil && previousFrameCount == 0 { // The relay may have joined after that run.
 		st.isWitness, st.maxRelayCount = false, 0

@@ -242,7 +242,9 @@ func TestStartScenarios(t *testing.T) {
 			m.publishBatches(1, time.Second)
 			superseded := new(*m.run)
 			m.startPublisher(true)
-			claim, err := wiretest.Stream{Key: identity.GenerateKey()}.StartRun(m.latest.GetRun(), m.latest.Previous, true).SignClaim(m.now).DecodeHeader()
+			run := wiretest.Stream{Key: identity.GenerateKey()}.StartRun(m.latest.GetRun(), m.latest.Previous, true)
+			run.SetRelayCount(5)
+			claim, err := run.SignClaim(m.now).DecodeHeader()
 			require.NoError(t, err)
 			m.latest = claim
 			m.subscribe(Config{})

@@ -32,6 +32,9 @@ const (
 	claimKeyID payloadkey.ID = 1
 	// rateScale is the key ID of a RunEnd that states one message per epoch.
 	rateScale = 1024
+	// The first byte of the key ID of a Heartbeat or RunEnd is a relay count, and statementMask selects the other seven.
+	relayCountShift               = 56
+	statementMask   payloadkey.ID = 1<<relayCountShift - 1
 )
 
 // Header is the clear, signed part of a Batch, Heartbeat or RunEnd frame. A Heartbeat or RunEnd is a batch without
@@ -61,15 +64,18 @@ type Header struct {
 func (h Header) GetRun() Run { return Run{Generation: GetGeneration(h.FirstSequence), ID: h.RunID} }
 
 // IsClaim reports whether the frame was signed before a majority of the relays had left every earlier run.
-func (h Header) IsClaim() bool { return h.Type == TypeHeartbeat && h.KeyID == claimKeyID }
+func (h Header) IsClaim() bool { return h.Type == TypeHeartbeat && h.KeyID&statementMask == claimKeyID }
 
 // GetRate returns the stream's recent messages per epoch that a RunEnd states, and otherwise 0.
 func (h Header) GetRate() float64 {
 	if h.Type != TypeRunEnd {
 		return 0
 	}
-	return float64(h.KeyID) / rateScale
+	return float64(h.KeyID&statementMask) / rateScale
 }
+
+// GetRelayCount returns the size of the publisher's route that a Heartbeat or RunEnd states. It is 0 for the second release.
+func (h Header) GetRelayCount() int { return int(h.KeyID >> relayCountShift) }
 
 // GetHead returns the stream's last message as of this frame.
 func (h Header) GetHead() Position {

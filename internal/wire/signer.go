@@ -22,9 +22,10 @@ type SignerConfig struct {
 
 // Signer numbers, encrypts and signs the frames of one run. It is not safe for concurrent use.
 type Signer struct {
-	config SignerConfig
-	next   Header
-	cipher runCipher
+	config     SignerConfig
+	next       Header
+	cipher     runCipher
+	relayCount uint8
 }
 
 // NewSigner starts a run. Two signers of a stream must never share a Run, because they would reuse nonces.
@@ -52,16 +53,17 @@ func (s *Signer) SignBatch(builder *BatchBuilder, publishTime time.Time, keyID p
 	return s.signFrame(frame, header, publishTime)
 }
 
+// SetRelayCount sets Header.GetRelayCount for the later frames without messages.
+func (s *Signer) SetRelayCount(count uint8) { s.relayCount = count }
+
 // SignHeartbeat states the stream's head at publishTime.
 func (s *Signer) SignHeartbeat(publishTime time.Time) Frame {
-	return s.signFrame(newFrame(TypeHeartbeat, ciphertextOffset), s.next, publishTime)
+	return s.signStatement(TypeHeartbeat, 0, publishTime)
 }
 
 // SignClaim is SignHeartbeat for a run that awaits its majority.
 func (s *Signer) SignClaim(publishTime time.Time) Frame {
-	header := s.next
-	header.KeyID = claimKeyID
-	return s.signFrame(newFrame(TypeHeartbeat, ciphertextOffset), header, publishTime)
+	return s.signStatement(TypeHeartbeat, claimKeyID, publishTime)
 }
 
 // SignRunEnd states that the run has no further message. The caller signs nothing after it.
@@ -71,9 +73,13 @@ func (s *Signer) SignRunEnd(publishTime time.Time) Frame {
 
 // SignRunEndWithRate is SignRunEnd with a message rate for the next publisher; see Header.GetRate.
 func (s *Signer) SignRunEndWithRate(publishTime time.Time, messagesPerEpoch float64) Frame {
+	return s.signStatement(TypeRunEnd, min(payloadkey.ID(messagesPerEpoch*rateScale), statementMask), publishTime)
+}
+
+func (s *Signer) signStatement(frameType FrameType, value payloadkey.ID, publishTime time.Time) Frame {
 	header := s.next
-	header.KeyID = payloadkey.ID(messagesPerEpoch * rateScale)
-	return s.signFrame(newFrame(TypeRunEnd, ciphertextOffset), header, publishTime)
+	header.KeyID = payloadkey.ID(s.relayCount)<<relayCountShift | value
+	return s.signFrame(newFrame(frameType, ciphertextOffset), header, publishTime)
 }
 
 func (s *Signer) signFrame(frame Frame, header Header, publishTime time.Time) Frame {

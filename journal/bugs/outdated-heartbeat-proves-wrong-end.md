@@ -1,6 +1,6 @@
 # A heartbeat on an outdated route lets relays prove a wrong end
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix for [missed-shrink-proves-wrong-end](missed-shrink-proves-wrong-end.md).
 
@@ -12,14 +12,19 @@ stream closes. A subscriber that reaches only the two ends without that line and
 
 A fall of `relay_count` from 7 to 5 does the same, to Go and browser subscribers. The second release has the bug too.
 
-**Cause.** `appendFrameLocked` (internal/relay/stream.go) sets `maxRelayCount` to the size of the relay's own route at each heartbeat. The publisher may still confirm on an
-earlier and larger route, and a heartbeat does not say which route it uses. The last answer then has too low a `max_relay_count`, and does not set `head_uncertain`.
+**Cause.** `appendFrameLocked` (internal/relay/stream.go) set `maxRelayCount` to the size of the relay's own route at each heartbeat. The publisher may still confirm on an
+earlier and larger route, and a heartbeat did not say which route it uses. The last answer then had too low a `max_relay_count`, and did not set `head_uncertain`.
 The publisher knows of the later route from the two relays, but that restricts only their own acknowledgements, so that one liar cannot stop a stream.
 
-**Options, not tried.** The publisher could state its route version, and the relay lower the count only if that is its own. Or only the end of a run could lower the count.
-A closure during a run that spans such a fall would then give a possible gap without any fault.
+**Fix.** Each heartbeat and `RunEnd` states the size of the largest route on which the publisher may still confirm, in the first byte of its unused key ID. The relay lowers its count
+no further than that, and not at all for a publisher that states none. A `RunEnd` states it too, because the publisher's next process may start from the same cached route.
 
-By reading, relays that miss both a rise and the later fall of the count have the same fault. The opposite one also occurs: once the publisher has exited, a closure after a change
-from 7 to 5, 7 to 3 or 3 to 7 relays gave a possible gap without any fault, because no later heartbeat vouches for the new route.
+**Rejected on paper.** Lowering the count only at a `RunEnd` would give a possible gap at every closure during a run that spans a fall, and would miss that restart.
+A route version in the frame would need more bits, and a relay that has skipped that version does not know its size.
 
-**Test.** test/reproductions/clients/outdated-heartbeat-proves-wrong-end.sh.
+**Cost.** No bytes. With a publisher of the second release, a closure after a large fall of the count gives a possible gap.
+
+**Not covered** (read). A standby whose own route is outdated, and relays that miss both a rise and the later fall of the count. Each run was confirmed on a route that the
+answering relays did not expect, as in [lasting-partition-hides-second-run](lasting-partition-hides-second-run.md). The opposite fault is [relay-count-change-gives-needless-gap](relay-count-change-gives-needless-gap.md).
+
+**Test.** `TestMaxRelayCountFallsOnlyToThePublishersCount` and `TestStatementsHaveTheLargestRouteThatMayStillConfirm`. The finder's script on real processes now gets the possible gap.

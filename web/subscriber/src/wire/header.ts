@@ -19,6 +19,8 @@ export const messageOverhead = 3;
 const tagSize = 16;
 const previousUncertainFlag = 1;
 const claimKeyId = 1n;
+/** The first byte of a heartbeat's key ID is a relay count for the relays. */
+const statementBitCount = 56;
 /** The upper half of the ID of a minority run. */
 const minorityPrefix = 0xffff_ffffn;
 const goldenRatioMultiplier = 0x9e37_79b9_7f4a_7c15n;
@@ -67,7 +69,7 @@ export function getHead(header: Header): Position {
 
 /** Reports whether the frame was signed before a majority of the relays had left every earlier run. */
 export function isClaim(header: Header): boolean {
-  return header.type === FrameType.Heartbeat && header.keyId === claimKeyId;
+  return header.type === FrameType.Heartbeat && BigInt.asUintN(statementBitCount, header.keyId) === claimKeyId;
 }
 
 /** Reports whether the frame's run started without a majority of the relays, which may still confirm an earlier run. */
