@@ -355,6 +355,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [A move that the issuer misses just before a closure gives a needless possible gap](bugs/missed-move-before-closure-gives-gap.md)
 - [Relays that miss a lower relay count prove a wrong end](bugs/missed-shrink-proves-wrong-end.md)
 - [A sponsor's failed resolver excuses every relay's downtime](bugs/missing-routes-fake-shared-outage.md)
 - [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)

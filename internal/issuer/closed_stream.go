@@ -120,8 +120,8 @@ func (i *Issuer) findLastRoute(held *apiv1.Ticket) (*apiv1.StreamRoute, error) {
 	return route, err
 }
 
-// applyLastKeys returns the relays of known with the keys that the stream had at its closure, and whether nothing else
-// has changed since known. known may come from a subscriber, so it supplies nothing that selects a payload key.
+// applyLastKeys returns known with the keys that the stream had at its closure, and whether it has the last relays and
+// misses no key. known may come from a subscriber, so it supplies nothing that selects a payload key.
 func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv1.Sponsor) (route *apiv1.StreamRoute, isFinal bool) {
 	route = known.CloneVT()
 	route.StreamId, route.SponsorId, route.Name = record.GetId(), record.GetSponsorId(), record.GetSettings().GetName()
@@ -138,7 +138,18 @@ func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv
 		route.ServiceKey = serviceKey
 		changeCount--
 	}
+	if last := record.GetLastRoute(); last != nil && includesEveryKeySince(last, known) {
+		route.Relays = last.CloneVT().GetRelays()
+		route.RouteVersion += uint64(protocol.CountLaterChanges(route, record))
+		return route, true
+	}
 	return route, changeCount == 0
+}
+
+// includesEveryKeySince reports whether last still names the publisher key and the service key of known.
+func includesEveryKeySince(last, known *apiv1.StreamRoute) bool {
+	return bytes.Equal(last.GetServiceKey(), known.GetServiceKey()) &&
+		(bytes.Equal(last.GetPublisherKey(), known.GetPublisherKey()) || bytes.Equal(last.GetPreviousPublisherKey(), known.GetPublisherKey()))
 }
 
 // getClosedRecord returns nil unless the ledger shows the stream as closed. A restored ledger may not.

@@ -13,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -61,4 +62,26 @@ func TestIssuerKeepsTheRouteOfAStreamThatLeavesItsViewBeforeItRuns(t *testing.T)
 	closed := issuer.findClosedStream(issuer.getRoutes(), &apiv1.IssueTicketRequest{StreamName: "quotes", PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
 	require.NotNil(t, closed)
 	require.NotNil(t, closed.route)
+}
+
+func TestLastRouteIsFinalUnlessAKeyWasMissed(t *testing.T) {
+	known := &apiv1.StreamRoute{RouteVersion: 3, PublisherKey: []byte("a"), ServiceKey: []byte("s"), Relays: []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 2}}}
+	for name, test := range map[string]struct {
+		last    *apiv1.StreamRoute
+		isFinal bool
+	}{
+		"same keys":          {&apiv1.StreamRoute{PublisherKey: []byte("a"), ServiceKey: []byte("s")}, true},
+		"one publisher key":  {&apiv1.StreamRoute{PublisherKey: []byte("b"), PreviousPublisherKey: []byte("a"), ServiceKey: []byte("s")}, true},
+		"two publisher keys": {&apiv1.StreamRoute{PublisherKey: []byte("c"), PreviousPublisherKey: []byte("b"), ServiceKey: []byte("s")}, false},
+		"service key":        {&apiv1.StreamRoute{PublisherKey: []byte("a"), ServiceKey: []byte("t")}, false},
+	} {
+		test.last.Relays = []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 3}, {RelayId: 4}}
+		record := &apiv1.Stream{RouteVersion: 14, LastRoute: test.last, Settings: &apiv1.StreamSettings{PublisherKey: test.last.GetPublisherKey()}}
+		route, isFinal := applyLastKeys(known, record, nil)
+		require.Equal(t, test.isFinal, isFinal, name)
+		if isFinal {
+			require.Len(t, route.GetRelays(), 3, name)
+			require.Zero(t, protocol.CountLaterChanges(route, record), name)
+		}
+	}
 }

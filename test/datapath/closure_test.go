@@ -204,12 +204,23 @@ func TestRestartedIssuerGrantsTheLastKeysOfAClosedStream(t *testing.T) {
 			n.startIssuers(1)
 			reconnect()
 			n.requireMessages(subscription, payloads)
-			if hasMoved {
-				require.True(t, n.requireGap(subscription).IsUncertain, "nobody knows the last relays")
-			}
 			n.requireEnd(subscription)
 		})
 	}
+}
+
+func TestMoveThatTheIssuerMissedBeforeAClosureIsNoGap(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, reconnect := n.subscribeAndDisconnect()
+	payloads := n.publishToAllRelays(3, 8)
+	require.NoError(t, n.publisher.Close())
+	n.stopIssuers()
+	n.replaceRelay(1)
+	n.submitClosure()
+	n.startIssuers(1)
+	reconnect()
+	n.requireMessages(subscription, payloads)
+	n.requireEnd(subscription)
 }
 
 func TestServiceKeyThatFollowsTheClosureLeavesASubscriptionItsTicket(t *testing.T) {

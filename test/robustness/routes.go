@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
@@ -15,12 +16,11 @@ func (r *run) recordRoutes(ctx context.Context) {
 	currentRoutes := map[string]*history.Route{}
 	for previousStart := time.Duration(0); sleepFor(ctx, pollInterval); {
 		start := r.getElapsed()
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := r.ledger.ListStreams(callCtx, &apiv1.ListStreamsRequest{})
-		if cancel(); err != nil {
+		streams, err := r.listStreamRelays(ctx, currentRoutes)
+		if err != nil {
 			continue
 		}
-		for _, listed := range page.GetStreams() {
+		for _, listed := range streams {
 			name, ids := listed.GetSettings().GetName(), slices.DeleteFunc(listed.GetRelayIds(), func(id uint32) bool { return id == 0 })
 			if current := currentRoutes[name]; current != nil {
 				if slices.Equal(current.RelayIDs, ids) {
@@ -35,4 +35,28 @@ func (r *run) recordRoutes(ctx context.Context) {
 		}
 		previousStart = start
 	}
+}
+
+// listStreamRelays lists a stream that has closed since currentRoutes twice, first with its last relays. The first round after
+// an outage of the ledger can move a stream just before a waiting closure commits.
+func (r *run) listStreamRelays(ctx context.Context, currentRoutes map[string]*history.Route) (streams []*apiv1.Stream, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	page, err := r.ledger.ListStreams(ctx, &apiv1.ListStreamsRequest{})
+	for _, listed := range page.GetStreams() {
+		if current := currentRoutes[listed.GetSettings().GetName()]; listed.GetRelayIds() == nil && current != nil && current.RelayIDs != nil {
+			closed, err := r.ledger.GetStream(ctx, client.StreamID(listed.GetId()))
+			if err != nil {
+				return nil, err
+			}
+			for _, relay := range closed.GetLastRoute().GetRelays() {
+				closed.RelayIds = append(closed.RelayIds, relay.GetRelayId())
+			}
+			if closed.GetLastRoute() != nil {
+				streams = append(streams, closed)
+			}
+		}
+		streams = append(streams, listed)
+	}
+	return streams, err
 }

@@ -9,7 +9,8 @@ import (
 var issuerFaultKinds = []string{"sponsor daemon kill", "service key rotation", "token secret rotation"}
 
 // isUnprovableEnd reports whether gap is the uncertain end of a closed stream that lacked the evidence for a certain one:
-// the issuer could miss or forget the last route, or no majority of that route's relays was intact.
+// the issuer could miss or forget the last route, or no majority of that route's relays was intact. A relay's evidence is the
+// publisher's last frame, which can precede the closure by an outage of the ledger.
 func (h *History) isUnprovableEnd(stream string, gap Gap) bool {
 	closure := slices.IndexFunc(h.Routes, func(route *Route) bool {
 		return route.Stream == stream && route.RelayIDs == nil && route.End == math.MaxInt64
@@ -17,14 +18,22 @@ func (h *History) isUnprovableEnd(stream string, gap Gap) bool {
 	if closure < 0 || !gap.IsUncertain || gap.Through != math.MaxInt64 {
 		return false
 	}
-	period := Interval{h.Routes[closure].Start - redialTime, gap.At}
+	publisherEnd := h.Routes[closure].Start
+	for _, fault := range h.Faults {
+		if fault.Kind == "stream closed" && fault.Target == stream {
+			publisherEnd = min(publisherEnd, fault.Start)
+		}
+	}
+	period := Interval{publisherEnd - redialTime, gap.At}
 	routes := slices.DeleteFunc(slices.Clone(h.Routes), func(route *Route) bool {
 		return route.Stream != stream || route.RelayIDs == nil || route.End < period.Start
 	})
 	if len(routes) != 1 {
 		return true
 	}
-	intactIDs := slices.DeleteFunc(slices.Clone(routes[0].RelayIDs), func(id uint32) bool { return h.hasOutage(id, period) })
+	intactIDs := slices.DeleteFunc(slices.Clone(routes[0].RelayIDs), func(id uint32) bool {
+		return h.hasOutage(id, period) || h.mayLackAssignment(stream, id, publisherEnd)
+	})
 	return len(intactIDs) <= len(routes[0].RelayIDs)/2 || slices.ContainsFunc(h.Faults, func(fault Fault) bool {
 		return slices.Contains(issuerFaultKinds, fault.Kind) && fault.Start <= period.End && period.Start <= fault.End
 	})

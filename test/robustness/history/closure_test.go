@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,11 @@ import (
 func TestGapAtAClosureNeedsACause(t *testing.T) {
 	const closedAt = time.Minute
 	aroundClosure := Interval{closedAt, closedAt + time.Second}
+	moveBeforeClosure := func(h *History, movedAt time.Duration) {
+		h.Routes[0].Start = movedAt
+		h.Routes = slices.Insert(h.Routes, 0, &Route{Interval{0, movedAt}, "s", []uint32{1, 4, 5}})
+		h.Faults = []Fault{{Interval: Interval{closedAt / 2, closedAt}, Kind: "stream closed", Target: "s"}}
+	}
 	for name, test := range map[string]struct {
 		alter       func(*History)
 		isPermitted bool
@@ -21,8 +27,15 @@ func TestGapAtAClosureNeedsACause(t *testing.T) {
 		"earlier restart": {func(h *History) {
 			h.Faults = []Fault{{Interval: Interval{0, time.Second}, Kind: "sponsor daemon kill"}}
 		}, false},
-		"issuer restart": {func(h *History) { h.Faults = []Fault{{Interval: aroundClosure, Kind: "sponsor daemon kill"}} }, true},
-		"late move":      {func(h *History) { h.Routes = append(h.Routes, &Route{aroundClosure, "s", []uint32{1, 2, 4}}) }, true},
+		"issuer restart":                  {func(h *History) { h.Faults = []Fault{{Interval: aroundClosure, Kind: "sponsor daemon kill"}} }, true},
+		"late move":                       {func(h *History) { h.Routes = append(h.Routes, &Route{aroundClosure, "s", []uint32{1, 2, 4}}) }, true},
+		"move before the publisher's end": {func(h *History) { moveBeforeClosure(h, closedAt/4) }, false},
+		"move after the publisher's end":  {func(h *History) { moveBeforeClosure(h, 3*closedAt/4) }, true},
+		"move before an outage of the ledger": {func(h *History) {
+			moveBeforeClosure(h, closedAt/4)
+			h.Faults = append(h.Faults, Fault{Interval: Interval{closedAt / 4, closedAt}, Kind: "ledger pause"})
+			h.NetworkReads = []StatusRead{{Call: newCall(1, 60, 60)}}
+		}, true},
 		"majority outage": {func(h *History) {
 			h.RelayOutages = []RelayOutage{{Interval: aroundClosure, RelayID: 1}, {Interval: aroundClosure, RelayID: 2}}
 		}, true},
