@@ -14,6 +14,8 @@ timeout and exits with 5: `4 of 5 relays have acknowledged sequence N, and 3 mus
 waiting messages, even after they have filled its gap, and so for no later one. `skipDiscardedMessages` fails those messages only if the remaining relays are too few
 for a majority, and it includes the crashed one. `Flush` therefore neither succeeds nor fails until that relay returns or is replaced.
 
-**Option, not tried.** A relay that states `fork_end` shows what the other run has hidden, so it may not need `discardedUntil` from a proof.
+**Failed attempt.** A relay that states `fork_end` shows what the other run has hidden, so `handleProof` set `discardedUntil` only for the others. Three tests of internal/publishercore then failed:
+in `TestOnlyThePublisherThatStartedLastSurvivesLinkFaults` and one other the stream stopped for good, and in the third, messages that a majority had discarded did not fail. The field also
+releases the later run to that relay, so a fix must first separate that from confirmation. Counting a stopped relay as one that has discarded was rejected on paper: every later `Flush` would fail although the relay may return.
 
 **Test.** test/reproductions/clients/takeover-needs-stopped-relay.sh.
