@@ -140,6 +140,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
+- [A consumer that resumes after a revoked run gets no message and no gap](bugs/resume-after-revoked-run-skips-messages.md)
 - [Relays that return from maintenance make `--latest` start with an outdated message](bugs/returned-majority-gives-outdated-latest.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
