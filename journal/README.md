@@ -132,7 +132,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that missed a takeover can give a later subscription a possible gap](bugs/missed-takeover-gives-late-gap.md)
 - [New subscriptions exceed a relay's bandwidth limit](bugs/new-subscriptions-exceed-bandwidth.md)
-- [A subscription whose grant has a replaced publisher key starts at the oldest message](bugs/outdated-key-starts-at-oldest-message.md)
 - [A partition stops deliveries, but the audit keeps their budget](bugs/partition-keeps-audit-budget.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
@@ -141,7 +140,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A consumer that resumes after a revoked run gets no message and no gap](bugs/resume-after-revoked-run-skips-messages.md)
-- [Relays that return from maintenance make `--latest` start with an outdated message](bugs/returned-majority-gives-outdated-latest.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -389,6 +387,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Service during a ledger outage was unpaid if the position ended before the report](bugs/outage-service-unpaid-after-position-ends.md)
 - [An outage that is shorter than the grace is often unpaid](bugs/outage-within-grace-is-unpaid.md)
 - [A heartbeat on an outdated route lets relays prove a wrong end](bugs/outdated-heartbeat-proves-wrong-end.md)
+- [A subscription whose grant has a replaced publisher key starts at the oldest message](bugs/outdated-key-starts-at-oldest-message.md)
 - [After a move, a relay's outdated proof confirms a message that only one relay has](bugs/outdated-proof-confirms-message-on-minority.md)
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
@@ -483,6 +482,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a repeated request, every statement of the account was wrong](bugs/retry-falsifies-past-statement.md)
 - [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
+- [Relays that return from maintenance make `--latest` start with an outdated message](bugs/returned-majority-gives-outdated-latest.md)
 - [A verdict suspended a relay long after its return](bugs/returned-relay-is-suspended.md)
 - [The history checker's partitions missed a node, and its clone of a new member could not start](bugs/reused-process-id-defeats-partition.md)
 - [A node that returns to the second release exits if its last snapshot came from a peer](bugs/rollback-opens-transferred-snapshot.md)

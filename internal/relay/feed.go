@@ -116,7 +116,7 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	if f.isLive = mode.GetStart() != apiv1.Start_START_REPAIR_ONLY; f.isLive {
 		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
 	}
-	ack := &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor), HeadRestored: st.isHeadRestored}
+	ack := &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor), HeadRestored: st.isHeadRestored || st.isClosed}
 	if ack.AfterProof = st.log.ProveMessage(protocol.Sequence(mode.GetResumedSequence())); !f.isLive || mode.GetStart() == apiv1.Start_START_AFTER {
 		ack.BranchProofs = st.branches.listAnnouncedProofs()
 	}

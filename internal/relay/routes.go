@@ -183,6 +183,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	} else if st.maxRelayCount > 0 {
 		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
 	}
+	st.isHeadRestored = st.isHeadRestored || !st.unassignedAt.IsZero()
 	st.route.Store(updated)
 	if updated.mayHaveOtherRelays(current) {
 		st.requestExchangeLocked()

@@ -142,7 +142,6 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 	}
 	if header.Type == wire.TypeRunEnd {
 		st.appendFrameLocked(header, record.Proof.RestoreFrame(), nil, now)
-		st.isHeadRestored = true
 	} else { // The run may have continued, so its proof is no head.
 		st.log.RaiseRun(header.GetRun(), record.Proof, protocol.NewTimestamp(now))
 	}

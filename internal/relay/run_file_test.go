@@ -129,6 +129,31 @@ func TestRestoredHeadIsMarkedUntilAPublisherSendsAFrame(t *testing.T) {
 	require.False(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
 }
 
+func TestHeadIsMarkedFromADepartureUntilAPublisherSendsAFrame(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	publisher.publishFrames(publisher.run.SignRunEnd(time.Now()))
+	require.False(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+	f.closeStream()
+	require.True(t, f.subscribeAt(0, startLatest).ack.GetHeadRestored(), "after the departure")
+	f.updateRoute(func(*apiv1.StreamRoute) {})
+	require.True(t, f.subscribeAt(0, nil).ack.GetHeadRestored(), "after the return")
+	f.startRun(0, publisher.run.StartNextRun(false))
+	require.False(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+}
+
+func TestHeadIsMarkedAtARelayThatHasHeardOnlyAPeer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	publisher := f.startPublisher(1)
+	publisher.publishBatches(1)
+	keepPublisherAlive(publisher)
+	f.subscribeAt(0, nil)
+	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 1 })
+	require.True(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+}
+
 func TestRelayWithAStalledDiskFollowsARunAndConfirmsItOnceStored(t *testing.T) {
 	t.Parallel()
 	requireConfirmationAfterStall(t, func(*fixture) {})

@@ -130,7 +130,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 			st.maxRelayCount = max(protocol.CountRelays(st.route.Load().StreamRoute), cmp.Or(header.GetRelayCount(), st.maxRelayCount))
 		}
 	} else if source == nil && previousFrameCount == 0 { // The relay may have joined after that run.
-		st.isWitness, st.maxRelayCount = false, 0
+		st.isWitness, st.maxRelayCount, st.isHeadRestored = false, 0, true
 	}
 	if outcome != streamlog.Duplicate {
 		st.acceptedAt = now

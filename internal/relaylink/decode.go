@@ -73,7 +73,7 @@ func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
 	header, err := l.config.Verifier.VerifyProof(ack.GetHeadProof())
 	event := subscribercore.LinkEvent{
 		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
-		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), IsUnauthenticated: !l.connection.IsAuthenticated(),
+		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), HasInvalidProof: err != nil, IsUnauthenticated: !l.connection.IsAuthenticated(),
 		Branches: verifyProofs(l.config.Verifier, l.config.EarlierKeys, ack.GetBranchProofs()...),
 	}
 	if batches := verifyProofs(l.config.Verifier, nil, ack.GetAfterProof()); len(batches) > 0 {

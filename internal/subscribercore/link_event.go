@@ -33,8 +33,8 @@ type LinkEventKind uint8
 const (
 	// LinkTick is due at Link.GetWakeTime.
 	LinkTick LinkEventKind = iota
-	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, IsUnauthenticated, Branches,
-	// AfterBatch.
+	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, HasInvalidProof,
+	// IsUnauthenticated, Branches, AfterBatch.
 	LinkAck
 	// LinkFrame is a Batch, Heartbeat or RunEnd of the live feed: Header and, for a Batch, Frame.
 	LinkFrame
@@ -62,8 +62,10 @@ const (
 type LinkEvent struct {
 	Kind      LinkEventKind
 	IsStalled bool
-	// IsRestored means that the relay has read Header from its disk, and may have missed later runs.
+	// IsRestored is SubscribeAck.head_restored: the relay may have missed runs after Header.
 	IsRestored bool
+	// HasInvalidProof means that Header is zero because the head proof failed verification.
+	HasInvalidProof bool
 	// IsUnauthenticated is true when others than the relay can alter the connection's frames.
 	IsUnauthenticated bool
 	// IsUnassigned is true when the relay does not carry the stream. IsFinal adds its claim that it has acknowledged no

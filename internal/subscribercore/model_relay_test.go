@@ -42,6 +42,8 @@ type modelRelay struct {
 	isEmpty bool
 	// restored, when set, is the outdated RunEnd that an empty relay has read from its disk.
 	restored wire.Header
+	// hasUnknownKey means that an empty relay shows a head proof that the subscription cannot verify.
+	hasUnknownKey bool
 	// awaitsFill means that the relay acknowledges a start before its history, because it asks its peers for that range.
 	awaitsFill bool
 	// branches are in the acknowledgement of StartRepairOnly and StartAfter.
@@ -194,7 +196,10 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	m := r.model
 	if r.isEmpty {
 		connection.isLive = mode.Start != StartRepairOnly
-		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead().Sequence, IsRestored: r.restored.RunID != 0}, 0)
+		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead().Sequence, IsRestored: r.restored.RunID != 0, HasInvalidProof: r.hasUnknownKey}, 0)
+		if r.hasUnknownKey {
+			r.sendEvent(connection, LinkEvent{Kind: LinkInvalid}, 0)
+		}
 		return
 	}
 	after := m.getHead()

@@ -46,6 +46,8 @@ type relayState struct {
 	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its
 	// start, and hasProof that it has done so with another.
 	hasProof, hasNoProof bool
+	// hasInvalidProof adds to hasNoProof that the relay has shown a proof that failed verification.
+	hasInvalidProof bool
 	// earlyBranches has the relay's branches that precede the start of a resumed subscription, one for each run. Another relay
 	// may still backdate that start.
 	earlyBranches []wire.Header
@@ -95,6 +97,9 @@ func (s *Subscription) addJitter(delay time.Duration) time.Duration {
 func (s *Subscription) setRoute(route Route) {
 	if polled := s.branchPoll.relay; polled != nil && (route.HasNewKeys || !slices.Contains(route.Relays, polled.id)) {
 		s.closeBranchPoll()
+	}
+	if route.HasNewPublisherKey && !s.start.isFixed {
+		s.resetStart()
 	}
 	s.start.precedesKeyChange = s.start.precedesKeyChange || route.HasNewPublisherKey && s.start.isFixed
 	if route.HasNewPublisherKey && s.order.latest.RunID != 0 {

@@ -19,6 +19,8 @@ type startState struct {
 	best       LinkEvent
 	firstAckAt time.Time
 	fixedAt    time.Time
+	// hasVerifiedFrame means that a live feed has had a valid frame before the start.
+	hasVerifiedFrame bool
 	// owedSince is the publish time from which every message is delivered or reported. It is at most fixedAt.
 	owedSince time.Time
 	// isResumeDated means that owedSince covers the batch of the message Mode.After.
@@ -36,8 +38,10 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 		s.fixStart(wire.Position{Sequence: s.config.Mode.After}, wire.Header{})
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
+	case event.Kind == LinkFrame:
+		s.start.hasVerifiedFrame = true
 	case event.Kind == LinkAck:
-		relay.hasProof, relay.hasNoProof = event.hasCurrentProof(), !event.hasCurrentProof()
+		relay.hasProof, relay.hasNoProof, relay.hasInvalidProof = event.hasCurrentProof(), !event.hasCurrentProof(), event.HasInvalidProof
 		if best := s.start.best; event.Header.IsAfter(best.Header) || best.IsRestored && !best.Header.IsAfter(event.Header) {
 			s.start.best = event
 		}
@@ -51,6 +55,29 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 
 func (e LinkEvent) hasCurrentProof() bool { return e.Header.RunID != 0 && !e.IsRestored }
 
+// mayHaveOutdatedKey reports whether most answers have a proof that the route's publisher keys do not verify. The stream then
+// has messages, and a start at 0 would deliver them as new ones once a grant has their key.
+func (s *Subscription) mayHaveOutdatedKey() bool {
+	invalidCount, answerCount := 0, 0
+	for _, relay := range s.relays {
+		if relay.hasInvalidProof {
+			invalidCount++
+		}
+		if relay.hasNoProof {
+			answerCount++
+		}
+	}
+	return 2*invalidCount > answerCount && !s.start.best.hasCurrentProof() && !s.start.hasVerifiedFrame
+}
+
+// resetStart discards the answers that were verified with an earlier publisher key.
+func (s *Subscription) resetStart() {
+	s.start = startState{}
+	for _, relay := range s.relays {
+		relay.hasProof, relay.hasNoProof, relay.hasInvalidProof = false, false, false
+	}
+}
+
 func (s *Subscription) needsSecondAck() bool { return !s.start.isFixed && !s.start.firstAckAt.IsZero() }
 
 func (s *Subscription) maintainStart() {
@@ -62,7 +89,7 @@ func (s *Subscription) maintainStart() {
 		return
 	}
 	if s.config.Mode.Start == StartLatest {
-		if s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) || !s.requestMajorityProofs() {
+		if (s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) || !s.requestMajorityProofs()) && !s.mayHaveOutdatedKey() {
 			s.startAtLatest()
 		}
 		return
@@ -80,7 +107,9 @@ func (s *Subscription) maintainStart() {
 		hasAnswer = !slices.ContainsFunc(s.relays, func(relay *relayState) bool { return !relay.hasNoProof && relay.failureCount == 0 })
 	}
 	if hasAnswer || s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
-		s.startAtBestProof()
+		if !s.mayHaveOutdatedKey() {
+			s.startAtBestProof()
+		}
 	} else if backup := s.findLiveBackup(); backup != nil && backup.hasNoProof {
 		s.relays = append(removeRelay(s.relays, backup), backup)
 		s.closeLink(backup)

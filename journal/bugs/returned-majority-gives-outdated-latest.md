@@ -1,6 +1,6 @@
 # Relays that return from maintenance make `--latest` start with an outdated message
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients, on real processes.
 
@@ -16,4 +16,9 @@ Three relays that have left gave the outdated line too, when the issuer had lost
 message, which holds only within one route. A returned relay shows the head that it had when it left, and follows its peers only after its first subscriber
 has the `SubscribeAck`. `setRoute` (internal/relay/routes.go) does not mark that head, as a restart does with `head_restored`, so `requestMajorityProofs` counts it.
 
-**Test.** test/reproductions/clients/returned-majority-gives-outdated-latest.sh.
+**Fix.** A relay sets `head_restored` while it has left the stream, and after its return until a publisher sends it a frame. So does one whose first frame came from a peer, which may be such a relay.
+Subscribers already ask further relays in that case.
+
+**Cost.** On an idle stream, a start at such a relay takes a dial of the others.
+
+**Test.** `TestHeadIsMarkedFromADepartureUntilAPublisherSendsAFrame` and `TestHeadIsMarkedAtARelayThatHasHeardOnlyAPeer`. The finder's script on real processes now passes.

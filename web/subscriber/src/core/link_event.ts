@@ -39,8 +39,10 @@ export interface AckEvent {
   header: Header;
   after: Sequence;
   isStalled: boolean;
-  /** The relay has read header from its disk, and may have missed later runs. */
+  /** SubscribeAck.head_restored: the relay may have missed runs after header. */
   isRestored?: boolean;
+  /** header is empty because the head proof failed verification. */
+  hasInvalidProof?: boolean;
   /** Others than the relay can alter the connection's frames. */
   isUnauthenticated: boolean;
   branches?: Header[];

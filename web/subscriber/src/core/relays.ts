@@ -16,6 +16,7 @@ import { keepOutdatedFeed } from "./outdated_feed.js";
 import { isFeedRedundant, isRedialDue } from "./redundancy.js";
 import { forgetRepairFailures, recordRepairFailure, RepairState } from "./repair.js";
 import { mayExceedLinkLimit, Search } from "./search.js";
+import { resetStart } from "./start.js";
 import type { Core } from "./state.js";
 
 /** One backup, and one more while that is slow or lacks a batch. More would multiply the load of a subscriber that is itself the cause. */
@@ -53,6 +54,8 @@ export class RelayState {
   hasNoProof = false;
   /** It has done so with another proof. */
   hasProof = false;
+  /** Adds to hasNoProof that the relay has shown a proof that failed verification. */
+  hasInvalidProof = false;
   /** The relay's branches that precede the start of a resumed subscription, one for each run. Another relay may still backdate that start. */
   earlyBranches: Header[] = [];
 
@@ -73,6 +76,7 @@ export type LinkedRelay = RelayState & { link: Link };
 export function setRoute(core: Core, route: Route): void {
   const polled = core.branchPoll.relay;
   if (polled && (route.hasNewKeys || !route.relays.includes(polled.id))) closeBranchPoll(core);
+  if (route.hasNewPublisherKey && !core.start.isFixed) resetStart(core);
   if (route.hasNewPublisherKey && core.start.isFixed) core.start.precedesKeyChange = true;
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
   const relays: RelayState[] = [];

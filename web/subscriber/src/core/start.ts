@@ -22,6 +22,8 @@ export class StartState {
   best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
+  /** A live feed has had a valid frame before the start. */
+  hasVerifiedFrame = false;
   /** The publish time from which every message is delivered or reported. It is at most fixedAt. */
   owedSince = distantFuture;
   /** owedSince covers the batch of the message mode.after. */
@@ -46,10 +48,13 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
     fixStart(core, createPosition(mode.after), emptyHeader);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
+  } else if (event.kind === LinkEventKind.Frame) {
+    core.start.hasVerifiedFrame = true;
   } else if (event.kind === LinkEventKind.Ack) {
     const { best } = core.start;
     relay.hasProof = hasCurrentProof(event);
     relay.hasNoProof = !relay.hasProof;
+    relay.hasInvalidProof = event.hasInvalidProof ?? false;
     if (isAfter(event.header, best.header) || (best.isRestored && !isAfter(best.header, event.header))) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
     if (mode.start === Start.NEW && relay.hasProof && link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
@@ -61,20 +66,38 @@ function hasCurrentProof({ header, isRestored }: StartState["best"]): boolean {
   return header.runId !== 0n && !isRestored;
 }
 
+/**
+ * Reports whether most answers have a proof that the route's publisher keys do not verify. The stream then has messages, and a
+ * start at 0 would deliver them as new ones once a grant has their key.
+ */
+function mayHaveOutdatedKey({ relays, start }: Core): boolean {
+  const answers = relays.filter((relay) => relay.hasNoProof);
+  return 2 * answers.filter((relay) => relay.hasInvalidProof).length > answers.length && !hasCurrentProof(start.best) && !start.hasVerifiedFrame;
+}
+
+/** Discards the answers that were verified with an earlier publisher key. */
+export function resetStart(core: Core): void {
+  core.start = new StartState();
+  for (const relay of core.relays) relay.hasProof = relay.hasNoProof = relay.hasInvalidProof = false;
+}
+
 export function maintainStart(core: Core): void {
   // An unreachable relay that may retain the latest message must not hold back newer ones.
   const { optional, buffer } = core.order;
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
   if (core.config.mode.start === Start.LATEST) {
-    if (core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || !requestMajorityProofs(core)) startAtLatest(core);
+    if ((core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || !requestMajorityProofs(core)) && !mayHaveOutdatedKey(core)) startAtLatest(core);
     return;
   }
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
   // Below the stream's head the subscription would deliver old messages, so it starts at 0, or at a restored proof, only if no relay has a better one.
   const hasAnswer =
     !hasCurrentProof(core.start.best) ? core.relays.every((relay) => relay.hasNoProof || relay.failureCount > 0) : openCount >= Math.min(2, core.relays.length);
-  if (hasAnswer || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) return startAtBestProof(core);
+  if (hasAnswer || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) {
+    if (!mayHaveOutdatedKey(core)) startAtBestProof(core);
+    return;
+  }
   const backup = findLiveBackup(core);
   if (!backup?.hasNoProof) return;
   demoteBackup(core, backup);

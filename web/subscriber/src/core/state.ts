@@ -28,7 +28,7 @@ export class Core {
   /** The primary is first. A backup that fails moves to the end. */
   relays: RelayState[] = [];
   readonly departed = new Map<RelayId, LinkedRelay>();
-  readonly start = new StartState();
+  start = new StartState();
   order = new OrderState();
   readonly feeds = new FeedState();
   readonly branchPoll = new BranchPoll();

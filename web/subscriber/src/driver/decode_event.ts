@@ -57,7 +57,7 @@ async function decodeAck(frame: Frame, verifier: Verifier, isUnauthenticated: bo
   try {
     return [{ ...ack, header: await verifier.verifyProof(headProof) }];
   } catch (cause) {
-    return [ack, createInvalidEvent(cause)];
+    return [{ ...ack, hasInvalidProof: true }, createInvalidEvent(cause)];
   }
 }
 

@@ -159,7 +159,8 @@ export type SubscribeAck = Message<"streamjury.v1.SubscribeAck"> & {
   serviceKeyEndorsement: Uint8Array;
 
   /**
-   * True when the relay has heard no publisher since it read head_proof from its disk, so later runs may exist.
+   * True when later runs may exist: the relay has left the stream, or has heard no publisher since it returned to it, or since
+   * it took its first frame from its disk or a peer.
    *
    * @generated from field: bool head_restored = 6;
    */
