@@ -262,6 +262,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With the first nameserver down, a command never reaches the ledger](bugs/first-nameserver-down.md)
 - [A subscription with no message yet loses a whole confirmed run without a gap](bugs/first-run-silent-loss.md)
 - [A flagger lost money although a sentinel also accused](bugs/flagger-pays-despite-sentinel.md)
+- [A relay's gap at another publisher's message blocks every later confirmation](bugs/foreign-gap-blocks-confirmation.md)
 - [Returning to an earlier publisher key gave a false rewind and duplicates](bugs/former-publisher-key-rewinds.md)
 - [Three of seven ledger nodes on old disks acknowledge a transfer that is then lost](bugs/founders-on-old-disks.md)
 - [A relay that freezes in a short pause of a busy stream stalls its subscribers for half a minute](bugs/freeze-after-burst-stalls.md)

@@ -66,7 +66,17 @@ func (s *Stream) updateConfirmation(now time.Time) {
 
 // mayConfirm counts a relay only once the others have confirmed the messages of this publisher that it lacks.
 func (s *Stream) mayConfirm(feed *feed) bool {
-	return !feed.mayHaveForgotten && feed.generation >= s.election.requiredGeneration && (feed.gapEnd <= s.confirmation.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed)
+	return !feed.mayHaveForgotten && feed.generation >= s.election.requiredGeneration && !s.hasUnconfirmedBatchThrough(feed.gapEnd)
+}
+
+// hasUnconfirmedBatchThrough reports whether an unconfirmed batch may have a message at or below sequence. A lower generation
+// than the first such batch's has only confirmed messages, and those of other publishers, which this one cannot resend.
+func (s *Stream) hasUnconfirmedBatchThrough(sequence protocol.Sequence) bool {
+	if sequence <= s.confirmation.confirmed {
+		return false
+	}
+	batches := s.history.listAfter(s.confirmation.confirmed)
+	return len(batches) > 0 && wire.GetGeneration(batches[0].last) <= wire.GetGeneration(sequence)
 }
 
 // skipDiscardedMessages fails the messages that so many relays may have discarded for another run that no majority can

@@ -120,6 +120,32 @@ func TestRelayThatLearnsOfATakeoverFromAPeerConfirmsNoEarlierMessage(t *testing.
 	}
 }
 
+// The claim of a second earlier publisher names a message of the first, which only relay 0 has.
+func TestGapAtAnotherPublishersMessageBlocksNoLaterConfirmation(t *testing.T) {
+	w := newWorld(t)
+	first, second := addOrderedPublishers(w)
+	last := w.addPublisher(nil, 1, 2, 3, 4)
+	last.publishConfirmed("before")
+	w.advanceTime(time.Second)
+	first.connectRelays(0)
+	first.publishAll("minority")
+	w.advanceTime(time.Second)
+	first.Stop(errClosed)
+	second.connectRelays(0)
+	w.waitUntil(func() bool { return second.phase == phaseRunning })
+	second.Stop(errClosed)
+	claim := w.relays[0].frames[len(w.relays[0].frames)-1]
+	header, err := claim.DecodeHeader()
+	require.NoError(t, err)
+	for index := 1; index < relayCount; index++ {
+		w.relays[index].receiveFrame(header, claim)
+		require.Greater(t, w.relays[index].gapEnd, last.confirmation.published)
+	}
+	last.connectRelays(1, 2, 3, 4)
+	w.advanceTime(time.Second)
+	last.publishConfirmed("after")
+}
+
 func TestRunWithoutAValidStartTimeSupersedesByGeneration(t *testing.T) {
 	for _, id := range []wire.RunID{0x1234_5678_9abc_def0, 0xfedc_ba98_7654_3210, wire.RunID(7).GetMinorityID()} {
 		w := newWorld(t)
