@@ -139,9 +139,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A change of the relay count after the last run gives a needless possible gap](bugs/relay-count-change-gives-needless-gap.md)
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [While restarted relays receive the publisher's history, `--latest` starts with an outdated message](bugs/replaying-majority-gives-outdated-latest.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [A consumer that resumes after a revoked run gets no message and no gap](bugs/resume-after-revoked-run-skips-messages.md)
+- [A consumer that resumes after a revoked run gets a gap and no messages until the next run](bugs/resume-after-revoked-run-delivers-nothing.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -452,6 +451,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
 - [A restarted relay counts replayed history as its rate, and closes subscriptions](bugs/replayed-history-sheds-subscribers.md)
+- [While restarted relays receive the publisher's history, `--latest` starts with an outdated message](bugs/replaying-majority-gives-outdated-latest.md)
 - [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
 - [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
@@ -474,6 +474,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The warning of a restore or fork is plain text in a JSON log](bugs/restore-warning-ignores-log-format.md)
 - [After a restore on new addresses, clients replace `members` with the dead addresses](bugs/restored-addresses-forgotten.md)
 - [A restricted sponsor's sentinel address halved the juries' budget](bugs/restricted-sentinel-cuts-budget.md)
+- [A consumer that resumes after a revoked run gets no message and no gap](bugs/resume-after-revoked-run-skips-messages.md)
 - [A consumer that resumes at a restarted relay gets no gap for a hidden run](bugs/resume-at-restarted-relay-hides-run.md)
 - [A resumed subscription misses a hidden run if each side of a partition has a takeover](bugs/resume-skips-continued-run.md)
 - [A resumed devnet says that it is ready, and refuses every subscription](bugs/resumed-devnet-delivers-nothing.md)

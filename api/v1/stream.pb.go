@@ -370,8 +370,8 @@ type SubscribeAck struct {
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// Only for a ticket whose subscriber key is the service key: the route's endorsement of that key.
 	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
-	// True when later runs may exist: the relay has left the stream, or has heard no publisher since it returned to it, or since
-	// it took its first frame from its disk or a peer.
+	// True when the relay may lack messages that it has acknowledged, or that were confirmed in its absence: it has left the
+	// stream, or has had no Heartbeat or RunEnd from a publisher since it started, joined or returned.
 	HeadRestored bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
 	// With START_REPAIR_ONLY or START_AFTER: the proofs that a live feed gets as Status.branch_proof, behind its backlog. At most 16.
 	BranchProofs [][]byte `protobuf:"bytes,7,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`

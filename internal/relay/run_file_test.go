@@ -154,6 +154,17 @@ func TestHeadIsMarkedAtARelayThatHasHeardOnlyAPeer(t *testing.T) {
 	require.True(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
 }
 
+func TestHeadIsMarkedUntilThePublisherHasResentItsBatches(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	publisher.publishBatches(2)
+	require.True(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+	publisher.publishFrames(publisher.run.SignHeartbeat(time.Now()))
+	publisher.publishBatches(1)
+	require.False(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+}
+
 func TestRelayWithAStalledDiskFollowsARunAndConfirmsItOnceStored(t *testing.T) {
 	t.Parallel()
 	requireConfirmationAfterStall(t, func(*fixture) {})

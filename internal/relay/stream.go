@@ -123,14 +123,16 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	if st.log.GetRun() != previousRun {
 		st.dismissPublisherLocked()
 	}
+	st.isHeadRestored = st.isHeadRestored || previousFrameCount == 0
 	if source != nil && header.GetRun() == st.log.GetRun() {
 		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
-		st.isHeadRestored, st.mayHaveForgotten = false, false
+		st.mayHaveForgotten = false
 		if header.Type != wire.TypeBatch { // It follows every batch that the publisher resends.
+			st.isHeadRestored = false
 			st.maxRelayCount = max(protocol.CountRelays(st.route.Load().StreamRoute), cmp.Or(header.GetRelayCount(), st.maxRelayCount))
 		}
 	} else if source == nil && previousFrameCount == 0 { // The relay may have joined after that run.
-		st.isWitness, st.maxRelayCount, st.isHeadRestored = false, 0, true
+		st.isWitness, st.maxRelayCount = false, 0
 	}
 	if outcome != streamlog.Duplicate {
 		st.acceptedAt = now

@@ -65,6 +65,9 @@ func (s *Subscription) acceptBranches(relay *relayState, event *LinkEvent) {
 	}
 	s.backdateStart(&event.Header)
 	s.backdateStart(event.AfterBatch)
+	if s.continuesBelowResume(&event.Header) {
+		s.reportBranch(getGenerationEnd(event.Header.FirstSequence))
+	}
 	isLastAnswer := s.isLastAnswer(relay, event)
 	if isLastAnswer || s.order.sharesGeneration(&event.Header) {
 		s.recordBranch(relay, event.Header)
@@ -79,6 +82,14 @@ func (s *Subscription) acceptBranches(relay *relayState, event *LinkEvent) {
 			s.acceptBranch(relay, branch)
 		}
 	}
+}
+
+// continuesBelowResume reports whether header shows that a lower run goes on, while no relay has shown the run of Mode.After.
+// The relays discard that run if a new publisher key revokes it.
+func (s *Subscription) continuesBelowResume(header *wire.Header) bool {
+	generation := wire.GetGeneration(s.config.Mode.After)
+	return s.order.latest.GetRun().Generation < generation && header.RunID != 0 && header.GetRun().Generation < generation &&
+		!header.HasReplacedKey && !header.RunID.IsMinority() && s.getLocalPublishTime(*header).After(s.start.fixedAt.Add(s.route.Deadline))
 }
 
 // backdateStart dates a resumed subscription by the earliest known batch from Mode.After on, because its consumer has been

@@ -1,10 +1,13 @@
 package subscribercore
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 )
 
 // subscribeWithUnknownKey subscribes while the first invalidCount relays show an invalid head proof, and the others none.
@@ -34,6 +37,25 @@ func (m *model) requireStartAfterNewKey(start Start) Action {
 	return m.listActions(ActionStart)[0]
 }
 
+// resumeAfterRevokedRun resumes in a run that no relay has, above the one that goes on.
+func (m *model) resumeAfterRevokedRun() {
+	m.publishBatches(1, time.Second)
+	m.subscribe(Config{Mode: Mode{Start: StartAfter, After: (m.latest.GetRun().Generation + 1).GetFirstSequence()}})
+	m.publishBatches(3, time.Second)
+	m.advance(2 * epochLength / 20)
+}
+
+func TestResumeAfterARevokedRunDeliversTheRunThatGoesOn(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 5)
+	m.resumeAfterRevokedRun()
+	var violation error
+	if len(m.listActions(ActionDeliver)) == 0 {
+		violation = errors.New("none of 3 batches was delivered")
+	}
+	expectedfailure.Require(t, "resume-after-revoked-run-delivers-nothing", violation)
+}
+
 func TestOutdatedKeyScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"start_waits_for_the_publisher_key": func(t *testing.T, m *model) {
@@ -43,6 +65,10 @@ func TestOutdatedKeyScenarios(t *testing.T) {
 		"latest_waits_for_the_publisher_key": func(t *testing.T, m *model) {
 			start := m.requireStartAfterNewKey(StartLatest)
 			require.Equal(t, m.getHead()-1, start.After)
+		},
+		"resume_after_a_revoked_run": func(_ *testing.T, m *model) {
+			m.resumeAfterRevokedRun()
+			m.requireOneGapAround(m.batches[len(m.batches)-1])
 		},
 		"latest_starts_at_a_valid_frame_after_invalid_proofs": func(t *testing.T, m *model) {
 			m.subscribeWithUnknownKey(StartLatest, len(m.relays))

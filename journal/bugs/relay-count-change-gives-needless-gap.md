@@ -7,6 +7,7 @@ Status: open
 **Promise.** A closure with every relay healthy reports no gap.
 
 **Symptom.** The publisher exits, `relay_count` changes from 7 to 5, 7 to 3 or 3 to 7, and the stream closes. Subscribers get every message, and then a possible gap.
+So they do if most relays are replaced after the last run, although those that have left still hold the evidence.
 
 **Cause.** Only a publisher's frame shows a relay that no larger route is in use, or that a relay which has joined lacks nothing. Without one, a majority of the last route need not
 intersect every majority that could have confirmed a later run.

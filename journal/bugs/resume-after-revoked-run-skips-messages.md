@@ -1,6 +1,6 @@
 # A consumer that resumes after a revoked run gets no message and no gap
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients, on real processes.
 
@@ -13,4 +13,10 @@ confirms, and no gap. A possible gap comes only with the next run or the closure
 **Cause.** The relays discard the revoked run, so the stream continues below the resumed position, and `Classify` finds every frame stale. `Revokes` needs a frame of the replaced key in
 `order.latest` (internal/subscribercore/subscription.go), and a resumed subscription has only a sequence number. By reading, the browser subscriber does the same.
 
-**Test.** test/reproductions/clients/resume-after-revoked-run-skips-messages.sh.
+**Fix.** Both subscribers report a possible gap through the end of a lower run, if it has a frame one deadline after the resume and no relay has shown the resumed run.
+The deadline keeps the last frame of a publisher that was just superseded from counting. A publisher that stops before that frame leaves the gap to the next run or the closure, as before.
+
+**Cost.** A resume at a relay that still follows a superseded and running publisher can report a possible gap. The messages themselves
+[still do not arrive](resume-after-revoked-run-delivers-nothing.md).
+
+**Test.** The scenario `resume_after_a_revoked_run`, in both subscribers. The finder's script on real processes now gets the gap.

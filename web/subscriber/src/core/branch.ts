@@ -57,6 +57,7 @@ export function acceptBranches(core: Core, relay: RelayState, event: LinkEvent):
   if ("afterBatch" in event && event.afterBatch) backdateStart(core, event.afterBatch);
   if ("header" in event) {
     backdateStart(core, event.header);
+    if (continuesBelowResume(core, event.header)) reportBranch(core, getGenerationEnd(event.header.firstSequence));
     if (isLastAnswer(core, relay, event) || sharesGeneration(core.order.head, event.header)) recordBranch(core, relay, event.header);
   }
   // The link may verify with a publisher key that was replaced before the closure.
@@ -64,6 +65,17 @@ export function acceptBranches(core: Core, relay: RelayState, event: LinkEvent):
   // A feed repeats the branches of its acknowledgement behind its backlog, which needs no repair.
   const handleBranch = event.kind === LinkEventKind.Ack && relay.link?.hasFeed ? recordBranch : acceptBranch;
   if ("branches" in event) event.branches?.forEach((branch) => handleBranch(core, relay, branch));
+}
+
+/**
+ * Reports whether header shows that a lower run goes on, while no relay has shown the run of mode.after. The relays discard that run
+ * if a new publisher key revokes it.
+ */
+function continuesBelowResume(core: Core, header: Header): boolean {
+  const generation = getGeneration(core.config.mode.after ?? 0n);
+  const isLower = ({ firstSequence }: Header): boolean => getGeneration(firstSequence) < generation;
+  return isLower(core.order.latest) && header.runId !== 0n && isLower(header) && !header.hasReplacedKey && !isMinorityRun(header) &&
+    getLocalPublishTime(core, header) > core.start.fixedAt + core.timing.deadline;
 }
 
 /** Dates a resumed subscription by the earliest known batch from mode.after on, because its consumer has been subscribed since that message. */

@@ -159,8 +159,8 @@ export type SubscribeAck = Message<"streamjury.v1.SubscribeAck"> & {
   serviceKeyEndorsement: Uint8Array;
 
   /**
-   * True when later runs may exist: the relay has left the stream, or has heard no publisher since it returned to it, or since
-   * it took its first frame from its disk or a peer.
+   * True when the relay may lack messages that it has acknowledged, or that were confirmed in its absence: it has left the
+   * stream, or has had no Heartbeat or RunEnd from a publisher since it started, joined or returned.
    *
    * @generated from field: bool head_restored = 6;
    */
