@@ -139,6 +139,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A change of the relay count after the last run gives a needless possible gap](bugs/relay-count-change-gives-needless-gap.md)
 - [After many reconnections in a ledger outage, a publisher's service reports exceed its free units](bugs/repeated-service-reports-cost-fees.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
+- [A restarted relay delivers nothing until its history has been replayed, and loses that time's pay](bugs/replay-lengthens-restart.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A consumer that resumes after a revoked run gets a gap and no messages until the next run](bugs/resume-after-revoked-run-delivers-nothing.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
