@@ -112,7 +112,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
-- [A command on many streams is superseded until its timeout](bugs/batch-command-is-superseded-until-timeout.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A dropper on a bursty stream makes the sentinel spend several times its budget, and stays](bugs/bursts-overdraw-sentinel-budget.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
@@ -180,6 +179,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One reset of a backup's connection loses the backlog while the primary is unreachable](bugs/backup-reset-drops-backlog.md)
 - [A sample that ages as a backup spins on an expired timer once its link is closed](bugs/backup-sample-spins-without-link.md)
 - [A ballot on a sentinel's record omits the samples that justify its slash](bugs/ballot-omits-failed-samples.md)
+- [A command on many streams is superseded until its timeout](bugs/batch-command-is-superseded-until-timeout.md)
 - [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
 - [Subscriptions between two ticks of an issuer multiply a relay's outage](bugs/brief-subscriptions-multiply-outage.md)
 - [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)

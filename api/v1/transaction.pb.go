@@ -170,7 +170,7 @@ type TransactionBody struct {
 	// The ledger rejects the transaction after this time, and forgets request_id only then.
 	ExpiresAtMs int64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Rules 3. NetworkStatus.change_count, as read before signing. If a later change has set what the action sets, the
-	// transaction is rejected as superseded. An action that change_count does not count ignores it.
+	// transaction is rejected as superseded. docs/api.md lists the actions that consult it.
 	KnownChangeCount *uint64 `protobuf:"varint,3,opt,name=known_change_count,json=knownChangeCount,proto3,oneof" json:"known_change_count,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//

@@ -17,21 +17,31 @@ import (
 // submit returns the IDs in the result of action. Use it for actions that are harmless to repeat.
 func (s *session) submit(signer identity.PrivateKey, action transaction.Action) ([]uint64, error) {
 	return s.runSubmission(signer, func(ctx context.Context, ledger *client.Client) (*apiv1.Acknowledgement, error) {
-		for {
-			network, err := ledger.GetNetwork(ctx)
-			if err != nil {
-				return nil, err
-			}
-			body := transaction.NewBody(action)
-			if network.GetStatus().GetRulesVersion() >= 3 { // A copy that outlives this command then undoes no later one.
-				body.KnownChangeCount = new(network.Status.ChangeCount)
-			}
-			// While this command runs, only a concurrent one can supersede it, and either order of the two is valid.
-			if acknowledgement, err := ledger.Submit(ctx, signer, body); client.GetRejectionCode(err) != transaction.Superseded {
+		// While this command runs, only a concurrent one can supersede it, and either order of the two is valid.
+		for supersededCount := 0; ; supersededCount++ {
+			acknowledgement, err := submitInOrder(ctx, ledger, signer, action)
+			switch {
+			case client.GetRejectionCode(err) == transaction.Superseded:
+			case err != nil && ctx.Err() != nil && supersededCount > 0:
+				return nil, fmt.Errorf("%w\nconcurrent changes of the same setting superseded %d attempts; stop them, and repeat the command", err, supersededCount)
+			default:
 				return acknowledgement, err
 			}
 		}
 	})
+}
+
+// submitInOrder sets known_change_count under rules 3, so that a copy that outlives this command undoes no later one.
+func submitInOrder(ctx context.Context, ledger *client.Client, signer identity.PrivateKey, action transaction.Action) (*apiv1.Acknowledgement, error) {
+	network, err := ledger.GetNetwork(ctx)
+	if err != nil {
+		return nil, err
+	}
+	body := transaction.NewBody(action)
+	if network.GetStatus().GetRulesVersion() >= 3 {
+		body.KnownChangeCount = new(network.Status.ChangeCount)
+	}
+	return ledger.Submit(ctx, signer, body)
 }
 
 // submitBatches submits the action that newAction returns for each batch of streams. participle says what that does to them.

@@ -1,6 +1,6 @@
 # A command on many streams is superseded until its timeout
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of [timed-out-command-undoes-later-one](timed-out-command-undoes-later-one.md), on real processes.
 
@@ -11,6 +11,11 @@ and with 4 changes a second and a round trip of 70 ms it took 1 s.
 **Cause** (read). `submit` (internal/cli/session_submit.go) signs again after each `superseded`, without a bound. A batch is accepted only if none of its streams changes
 between the query and the transaction, in whichever setting.
 
-**Workaround.** Pause the other updates.
+**Fix.** Each setting of a stream has its own change number. A creation and a closure supersede only each other, so `stream close --all` and `stream import` wait for no update.
 
-**Test.** test/reproductions/tools/batch-command-is-superseded-until-timeout.sh.
+**Rejected options.** Leaving the count out after a few attempts lets that attempt undo later commands. Skipping the superseded settings and reporting success would lose
+a command when an abandoned one arrives between its query and its transaction.
+
+**Cost.** Changes of the same setting in every round trip still keep a command from completing, because the ledger cannot tell it from an abandoned one. Its error then names that cause.
+
+**Test.** The cases "other settings", "closure" and "creation" of `TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject` in internal/ledger/state. The reproduction passed on real processes.

@@ -28,4 +28,5 @@ ended is applied after that read. A command that is still running reads and sign
 commands of an earlier release, and programs that do not set `known_change_count` keep the fault; after exit code 5 or 130, wait two minutes there.
 
 **Test.** `TestDelayedCommandDoesNotUndoALaterOne` in internal/cli, and `TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject` in internal/ledger/state.
-The reproduction passed on real processes, but the new query alone keeps most of its commands from the cut-off node.
+The reproduction passed on real processes, but the new query alone keeps most of its commands from the cut-off node. With a proxy that holds the transaction back, an independent
+test saw 14 of 14 kinds of late command superseded. The first version [starved large batches](batch-command-is-superseded-until-timeout.md).

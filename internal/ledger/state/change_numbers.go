@@ -12,8 +12,10 @@ func (s *State) applyInOrder(signer identity.PublicKey, body *apiv1.TransactionB
 	if !s.rules.countsChanges {
 		return s.applyAction(signer, body)
 	}
+	// A creation and a closure undo each other, and neither undoes one of its own kind.
+	isClosure := body.GetCloseStream() != nil || body.GetCloseStreams() != nil
 	if body.KnownChangeCount != nil {
-		for _, number := range s.listChangeNumbers(signer, body) {
+		for _, number := range s.listChangeNumbers(signer, body, !isClosure) {
 			if *number > *body.KnownChangeCount {
 				return nil, transaction.Reject(transaction.Superseded, "known_change_count is %d, and change %d has set the same record", *body.KnownChangeCount, *number)
 			}
@@ -22,7 +24,7 @@ func (s *State) applyInOrder(signer identity.PublicKey, body *apiv1.TransactionB
 	if ids, err = s.applyAction(signer, body); err != nil {
 		return ids, err
 	}
-	if numbers := s.listChangeNumbers(signer, body); len(numbers) > 0 { // The action may have created its subjects.
+	if numbers := s.listChangeNumbers(signer, body, isClosure); len(numbers) > 0 { // The action may have created its subjects.
 		s.header.ChangeCount++
 		for _, number := range numbers {
 			*number = s.header.ChangeCount
@@ -31,11 +33,14 @@ func (s *State) applyInOrder(signer identity.PublicKey, body *apiv1.TransactionB
 	return ids, nil
 }
 
-// listChangeNumbers returns the change number of each existing subject of body's action, which need not be valid.
-func (s *State) listChangeNumbers(signer identity.PublicKey, body *apiv1.TransactionBody) (numbers []*uint64) {
+// listChangeNumbers returns the change number of each existing subject of body's action, which need not be valid. For
+// a stream that it creates or closes, selectsClosure chooses between the numbers of those two actions.
+func (s *State) listChangeNumbers(signer identity.PublicKey, body *apiv1.TransactionBody, selectsClosure bool) (numbers []*uint64) {
 	addStream := func(changed *stream) {
-		if changed != nil {
-			numbers = append(numbers, &changed.ChangeNumber)
+		if changed != nil && selectsClosure {
+			numbers = append(numbers, &changed.ClosureChangeNumber)
+		} else if changed != nil {
+			numbers = append(numbers, &changed.CreationChangeNumber)
 		}
 	}
 	switch action := body.Action.(type) {
@@ -61,7 +66,9 @@ func (s *State) listChangeNumbers(signer identity.PublicKey, body *apiv1.Transac
 		}
 	case *apiv1.TransactionBody_UpdateStreams:
 		for _, update := range action.UpdateStreams.GetUpdates() {
-			addStream(lookUp(s.streams, update.GetStreamId()))
+			if updated := lookUp(s.streams, update.GetStreamId()); updated != nil {
+				numbers = updated.appendSettingChangeNumbers(numbers, update)
+			}
 		}
 	case *apiv1.TransactionBody_CloseStream:
 		addStream(lookUp(s.streams, action.CloseStream.GetStreamId()))
@@ -78,5 +85,20 @@ func (s *State) listChangeNumbers(signer identity.PublicKey, body *apiv1.Transac
 			numbers = append(numbers, &r.MaintenanceChangeNumber)
 		}
 	}
+	return numbers
+}
+
+// appendSettingChangeNumbers appends the change number of each setting that update has.
+func (t *stream) appendSettingChangeNumbers(numbers []*uint64, update *apiv1.StreamUpdate) []*uint64 {
+	appendIf := func(isSet bool, number *uint64) {
+		if isSet {
+			numbers = append(numbers, number)
+		}
+	}
+	appendIf(update.PayPerEpoch != nil, &t.PayChangeNumber)
+	appendIf(update.RelayCount != nil, &t.RelayCountChangeNumber)
+	appendIf(update.DeadlineMs != nil, &t.DeadlineChangeNumber)
+	appendIf(update.PublisherKey != nil, &t.PublisherChangeNumber)
+	appendIf(update.DeclaredMessagesPerS != nil, &t.DeclaredRateChangeNumber)
 	return numbers
 }

@@ -40,6 +40,12 @@ func TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject(t *testing.T) {
 		key := statetest.DeriveKey(label)
 		return &apiv1.ReplaceNodeKey{RelayId: 1, NodeKey: key.Public().Bytes(), NodeSignature: transaction.SignJoinProof(key, template.GetNetworkID(), owner.Public())}
 	}
+	newSettings := func(update *apiv1.StreamUpdate) transaction.Action {
+		update.StreamId = 1
+		return &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{update}}
+	}
+	relayCount, deadline := newSettings(&apiv1.StreamUpdate{RelayCount: new(uint32(3))}), newSettings(&apiv1.StreamUpdate{DeadlineMs: new(int64(3000))})
+	publisherKey, rate := newSettings(&apiv1.StreamUpdate{PublisherKey: unknownSigner.Public().Bytes()}), newSettings(&apiv1.StreamUpdate{DeclaredMessagesPerS: new(uint32(0))})
 	start, end := &apiv1.SetMaintenance{RelayId: 1, Enabled: true}, &apiv1.SetMaintenance{RelayId: 1}
 	creation := &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("news", 5, 500, 5000)}}
 	for name, test := range map[string]struct {
@@ -55,6 +61,15 @@ func TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject(t *testing.T) {
 		"stream pay":                {sponsor, newUpdate(1, 600), actions{newUpdate(1, 700)}, true},
 		"closed stream":             {sponsor, creation, actions{creation, &apiv1.CloseStream{StreamId: 3}}, true},
 		"closed streams":            {sponsor, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("quotes", 5, 500, 5000)}}, actions{&apiv1.CloseStreams{StreamIds: []uint32{1}}}, true},
+		"repeated creation":         {sponsor, &apiv1.CloseStream{StreamId: 1}, actions{&apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("quotes", 5, 500, 5000)}}}, true},
+		"reused name":               {sponsor, creation, actions{creation, &apiv1.CloseStream{StreamId: 3}, creation}, true},
+		"relay count":               {sponsor, relayCount, actions{relayCount}, true},
+		"deadline":                  {sponsor, deadline, actions{deadline}, true},
+		"publisher key":             {sponsor, publisherKey, actions{publisherKey}, true},
+		"declared rate":             {sponsor, rate, actions{rate}, true},
+		"other settings":            {sponsor, publisherKey, actions{newUpdate(1, 700), relayCount, deadline, rate}, false},
+		"closure":                   {sponsor, &apiv1.CloseStreams{StreamIds: []uint32{1, 2}}, actions{newUpdate(1, 700), &apiv1.CloseStream{StreamId: 2}}, false},
+		"creation":                  {sponsor, creation, actions{creation, newUpdate(3, 500)}, false},
 		"services":                  {sponsor, newServices("a:1"), actions{newServices("a:2")}, true},
 		"launch time":               {admin, newLaunch(60_000), actions{newLaunch(90_000)}, true},
 		"restriction":               {admin, newAdmission(sponsor, "sponsor", false), actions{newAdmission(sponsor, "sponsor", true)}, true},

@@ -41,6 +41,7 @@ func (s *State) addFunding(funded *stream, amount uint64) {
 }
 
 func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stream {
+	predecessor := owner.streamsByName[settings.Name]
 	opened := s.addStream(&statepb.StreamState{
 		Record: &apiv1.Stream{
 			Id:        uint32(len(s.streams) + 1),
@@ -52,6 +53,9 @@ func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stre
 		Weight:       getPositionWeight(settings.ExpectedDeliveriesPerEpoch, settings.RelayCount),
 		PeriodStarts: make([]int64, settings.RelayCount),
 	})
+	if predecessor != nil {
+		opened.ClosureChangeNumber = predecessor.ClosureChangeNumber
+	}
 	s.markRouteChanged(opened)
 	return opened
 }

@@ -1519,10 +1519,18 @@ type StreamState struct {
 	PublisherStoppedAtMs int64 `protobuf:"varint,16,opt,name=publisher_stopped_at_ms,json=publisherStoppedAtMs,proto3" json:"publisher_stopped_at_ms,omitempty"`
 	// Stream.relay_ids at the closure.
 	LastRelayIds []uint32 `protobuf:"varint,17,rep,packed,name=last_relay_ids,json=lastRelayIds,proto3" json:"last_relay_ids,omitempty"`
-	// See StateHeader.change_count.
-	ChangeNumber  uint64 `protobuf:"varint,18,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See StateHeader.change_count. This one is of the last closure of a stream with this name.
+	ClosureChangeNumber uint64 `protobuf:"varint,18,opt,name=closure_change_number,json=closureChangeNumber,proto3" json:"closure_change_number,omitempty"`
+	// One for each setting of a StreamUpdate.
+	PayChangeNumber          uint64 `protobuf:"varint,19,opt,name=pay_change_number,json=payChangeNumber,proto3" json:"pay_change_number,omitempty"`
+	RelayCountChangeNumber   uint64 `protobuf:"varint,20,opt,name=relay_count_change_number,json=relayCountChangeNumber,proto3" json:"relay_count_change_number,omitempty"`
+	DeadlineChangeNumber     uint64 `protobuf:"varint,21,opt,name=deadline_change_number,json=deadlineChangeNumber,proto3" json:"deadline_change_number,omitempty"`
+	PublisherChangeNumber    uint64 `protobuf:"varint,22,opt,name=publisher_change_number,json=publisherChangeNumber,proto3" json:"publisher_change_number,omitempty"`
+	DeclaredRateChangeNumber uint64 `protobuf:"varint,23,opt,name=declared_rate_change_number,json=declaredRateChangeNumber,proto3" json:"declared_rate_change_number,omitempty"`
+	// Of the last CreateStreams that opened or matched the stream.
+	CreationChangeNumber uint64 `protobuf:"varint,24,opt,name=creation_change_number,json=creationChangeNumber,proto3" json:"creation_change_number,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1667,9 +1675,51 @@ func (x *StreamState) GetLastRelayIds() []uint32 {
 	return nil
 }
 
-func (x *StreamState) GetChangeNumber() uint64 {
+func (x *StreamState) GetClosureChangeNumber() uint64 {
 	if x != nil {
-		return x.ChangeNumber
+		return x.ClosureChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetPayChangeNumber() uint64 {
+	if x != nil {
+		return x.PayChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetRelayCountChangeNumber() uint64 {
+	if x != nil {
+		return x.RelayCountChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetDeadlineChangeNumber() uint64 {
+	if x != nil {
+		return x.DeadlineChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetPublisherChangeNumber() uint64 {
+	if x != nil {
+		return x.PublisherChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetDeclaredRateChangeNumber() uint64 {
+	if x != nil {
+		return x.DeclaredRateChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetCreationChangeNumber() uint64 {
+	if x != nil {
+		return x.CreationChangeNumber
 	}
 	return 0
 }
@@ -2609,7 +2659,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xae\x06\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\x87\t\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -2628,8 +2678,14 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12carried_service_ms\x18\x0e \x01(\x03R\x10carriedServiceMs\x122\n" +
 	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\x125\n" +
 	"\x17publisher_stopped_at_ms\x18\x10 \x01(\x03R\x14publisherStoppedAtMs\x12$\n" +
-	"\x0elast_relay_ids\x18\x11 \x03(\rR\flastRelayIds\x12#\n" +
-	"\rchange_number\x18\x12 \x01(\x04R\fchangeNumberJ\x04\b\r\x10\x0e\"q\n" +
+	"\x0elast_relay_ids\x18\x11 \x03(\rR\flastRelayIds\x122\n" +
+	"\x15closure_change_number\x18\x12 \x01(\x04R\x13closureChangeNumber\x12*\n" +
+	"\x11pay_change_number\x18\x13 \x01(\x04R\x0fpayChangeNumber\x129\n" +
+	"\x19relay_count_change_number\x18\x14 \x01(\x04R\x16relayCountChangeNumber\x124\n" +
+	"\x16deadline_change_number\x18\x15 \x01(\x04R\x14deadlineChangeNumber\x126\n" +
+	"\x17publisher_change_number\x18\x16 \x01(\x04R\x15publisherChangeNumber\x12=\n" +
+	"\x1bdeclared_rate_change_number\x18\x17 \x01(\x04R\x18declaredRateChangeNumber\x124\n" +
+	"\x16creation_change_number\x18\x18 \x01(\x04R\x14creationChangeNumberJ\x04\b\r\x10\x0e\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +

@@ -511,7 +511,13 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.KeyChange = m.KeyChange.CloneVT()
 	r.CarriedServiceMs = m.CarriedServiceMs
 	r.PublisherStoppedAtMs = m.PublisherStoppedAtMs
-	r.ChangeNumber = m.ChangeNumber
+	r.ClosureChangeNumber = m.ClosureChangeNumber
+	r.PayChangeNumber = m.PayChangeNumber
+	r.RelayCountChangeNumber = m.RelayCountChangeNumber
+	r.DeadlineChangeNumber = m.DeadlineChangeNumber
+	r.PublisherChangeNumber = m.PublisherChangeNumber
+	r.DeclaredRateChangeNumber = m.DeclaredRateChangeNumber
+	r.CreationChangeNumber = m.CreationChangeNumber
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1817,7 +1823,25 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 			return false
 		}
 	}
-	if this.ChangeNumber != that.ChangeNumber {
+	if this.ClosureChangeNumber != that.ClosureChangeNumber {
+		return false
+	}
+	if this.PayChangeNumber != that.PayChangeNumber {
+		return false
+	}
+	if this.RelayCountChangeNumber != that.RelayCountChangeNumber {
+		return false
+	}
+	if this.DeadlineChangeNumber != that.DeadlineChangeNumber {
+		return false
+	}
+	if this.PublisherChangeNumber != that.PublisherChangeNumber {
+		return false
+	}
+	if this.DeclaredRateChangeNumber != that.DeclaredRateChangeNumber {
+		return false
+	}
+	if this.CreationChangeNumber != that.CreationChangeNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3758,8 +3782,50 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ChangeNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeNumber))
+	if m.CreationChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.DeclaredRateChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclaredRateChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.PublisherChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublisherChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.DeadlineChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RelayCountChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCountChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.PayChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayChangeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ClosureChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosureChangeNumber))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -5308,8 +5374,26 @@ func (m *StreamState) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.ChangeNumber != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeNumber))
+	if m.ClosureChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosureChangeNumber))
+	}
+	if m.PayChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PayChangeNumber))
+	}
+	if m.RelayCountChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayCountChangeNumber))
+	}
+	if m.DeadlineChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineChangeNumber))
+	}
+	if m.PublisherChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublisherChangeNumber))
+	}
+	if m.DeclaredRateChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeclaredRateChangeNumber))
+	}
+	if m.CreationChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationChangeNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9590,9 +9674,9 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChangeNumber", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosureChangeNumber", wireType)
 			}
-			m.ChangeNumber = 0
+			m.ClosureChangeNumber = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9602,7 +9686,121 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ChangeNumber |= uint64(b&0x7F) << shift
+				m.ClosureChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayChangeNumber", wireType)
+			}
+			m.PayChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PayChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayCountChangeNumber", wireType)
+			}
+			m.RelayCountChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayCountChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineChangeNumber", wireType)
+			}
+			m.DeadlineChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublisherChangeNumber", wireType)
+			}
+			m.PublisherChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublisherChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredRateChangeNumber", wireType)
+			}
+			m.DeclaredRateChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeclaredRateChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationChangeNumber", wireType)
+			}
+			m.CreationChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationChangeNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
