@@ -20,7 +20,8 @@ gap. So the failure was most likely the first fault of the check below, and the 
 2. It looked for changes from 5 s before the closure. A relay's evidence is the publisher's last frame, which a blocked `stream close` leaves much earlier. It now looks from 5 s before the publisher's end.
 3. It counted a relay as intact that had joined just before an outage of the ledger, so that the publisher never dialed it. It now uses the rule that it has for gaps within a run.
 
-The last two permit gaps that the check reported before. In each the relays have joined since the publisher's last frame, and docs/protocol.md requires the gap. The test's faults, timing and seed are unchanged.
+**Failed attempt.** The check used to permit the gap after any move in its period. With the longer period and the better poll, that would have passed the fault of the product, as an independent
+check showed with planted histories. It now permits the gap only if half of the last relays were down or new, which is stricter than before for a move of a minority. The test's faults, timing and seed are unchanged.
 
 **Wrong guess.** That a closure during an outage would show the stale grant at once. It appeared in none of 27 runs on an overloaded machine, where three others had a majority of new relays.
 

@@ -28,13 +28,19 @@ func (h *History) isUnprovableEnd(stream string, gap Gap) bool {
 	routes := slices.DeleteFunc(slices.Clone(h.Routes), func(route *Route) bool {
 		return route.Stream != stream || route.RelayIDs == nil || route.End < period.Start
 	})
-	if len(routes) != 1 {
+	if len(routes) == 0 {
 		return true
 	}
-	intactIDs := slices.DeleteFunc(slices.Clone(routes[0].RelayIDs), func(id uint32) bool {
-		return h.hasOutage(id, period) || h.mayLackAssignment(stream, id, publisherEnd)
+	last := routes[len(routes)-1].RelayIDs
+	// Before rules 3 the ledger keeps no last route. A majority of one that has lost two positions can miss an earlier majority.
+	if len(routes) > 1 && h.IsUpgraded || slices.ContainsFunc(routes, func(route *Route) bool { return len(route.RelayIDs) > len(last)+1 }) {
+		return true
+	}
+	intactIDs := slices.DeleteFunc(slices.Clone(last), func(id uint32) bool {
+		return h.hasOutage(id, period) || h.mayLackAssignment(stream, id, publisherEnd) ||
+			slices.ContainsFunc(routes, func(route *Route) bool { return !slices.Contains(route.RelayIDs, id) })
 	})
-	return len(intactIDs) <= len(routes[0].RelayIDs)/2 || slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+	return len(intactIDs) <= len(last)/2 || slices.ContainsFunc(h.Faults, func(fault Fault) bool {
 		return slices.Contains(issuerFaultKinds, fault.Kind) && fault.Start <= period.End && period.Start <= fault.End
 	})
 }
