@@ -92,7 +92,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 	handler = limitRequestBodies(service.exchangeHistoryMarks(handler), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
 	connections := newConnectionTable()
-	s := &server{listener: transport.NewLimitedListener(listener, transport.ListenerLimits{
+	s := &server{listener: transport.NewLimitedListener(shortQueueListener{listener}, transport.ListenerLimits{
 		MaxConnections: limits.MaxConnections, MaxConnectionsPerAddress: limits.MaxConnectionsPerAddress,
 		Displace: connections.displaceConnection, OnRefuse: metrics.refusals.WithLabelValues("connections").Inc,
 	})}

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # The issuer starts without a cache behind a link of 40 kbit/s. Expects that its view of 512 streams arrives.
-# Each part of the view has 240 kB. CONTROL=1 raises the rate to 1 Mbit/s.
+# The view has 480 kB, and epochs last 10 s. CONTROL=1 raises the rate to 1 Mbit/s.
 source "$(dirname "$0")/lib.sh"
 if is_control; then RATE=1000; fi
-EPOCH_SECONDS=${EPOCH_SECONDS:-600} create_network 3
+EPOCH_SECONDS=${EPOCH_SECONDS:-10} create_network 3
 add_sponsor; stop_process sponsor; rm -r sponsor.data
 for index in $(seq 10); do add_relay $index; done
 sleep 5
