@@ -143,6 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A consumer that resumes after a revoked run gets a gap and no messages until the next run](bugs/resume-after-revoked-run-delivers-nothing.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [A command that timed out undoes a later import or closure that skipped its stream](bugs/skipped-stream-supersedes-nothing.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [A standby that supersedes an earlier publisher's run confirms nothing while one relay is down](bugs/takeover-needs-stopped-relay.md)
