@@ -114,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A dropper on a bursty stream makes the sentinel spend several times its budget, and stays](bugs/bursts-overdraw-sentinel-budget.md)
+- [A busy stream that closes after a fall of its relay count gives a needless possible gap](bugs/busy-stream-keeps-old-relay-count.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [A jury acquits a relay that closes each connection after its acknowledgement](bugs/close-after-acknowledgement-acquits-relay.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
@@ -149,6 +150,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A standby that supersedes an earlier publisher's run confirms nothing while one relay is down](bugs/takeover-needs-stopped-relay.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
+- [Two replacements of the publisher key between two runs give a needless possible gap](bugs/two-key-replacements-give-gap.md)
 - [With short epochs, a silent relay that no subscriber reports can be ejected late](bugs/unreported-silence-is-ejected-late.md)
 - [An unstarted member takes the fault tolerance that later members would add](bugs/unstarted-member-limits-later-growth.md)
 - [A large relay's vacancy overloads the small ones, and burns some of their pay](bugs/vacancy-overloads-small-relays.md)
