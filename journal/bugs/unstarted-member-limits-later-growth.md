@@ -13,6 +13,10 @@ They tolerate one crash, as before the additions, and work while a majority of a
 
 **Workaround.** Start or remove an added member before adding the next.
 
+**Failed attempts.** A further addition left out of the new key every earlier member that held no active key yet. Both cases of the test then passed. But nothing brings such a member back: with two
+members added and only then started, the key had 4 holders of 5, and two crashes stopped the beacon, which today they do not. `TestAnyScheduleEndsWithOneKeyAndAShareForEveryMember` failed too.
+A threshold of half the holders, rounded up, failed `TestRetiredMajorityCannotPredictARound`, and would still need 4 of 7.
+
 **Rejected options.** Refusing an addition while an earlier one is absent makes no state more tolerant, and refuses members that only start in another order.
 Leaving the absent member out of the key needs a new kind of entry for the agreement on who is absent, which every verifier must trace. Neither was built.
 
