@@ -144,7 +144,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A consumer that resumes after a revoked run gets a gap and no messages until the next run](bugs/resume-after-revoked-run-delivers-nothing.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
-- [A command that timed out undoes a later import or closure that skipped its stream](bugs/skipped-stream-supersedes-nothing.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [A standby that supersedes an earlier publisher's run confirms nothing while one relay is down](bugs/takeover-needs-stopped-relay.md)
@@ -538,6 +537,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Silent relays exhaust the sentinel's budget, and it finds the last of them too late](bugs/silent-relays-exhaust-sentinel.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
+- [A command that timed out undoes a later import or closure that skipped its stream](bugs/skipped-stream-supersedes-nothing.md)
 - [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
 - [A node with a slow clock gives a statement of a past period that later changes](bugs/slow-clock-changes-past-statement.md)
 - [A slow client clock shortens the time for which a request key prevents a second payment](bugs/slow-clock-shortens-request-key.md)

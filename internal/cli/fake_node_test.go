@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -123,4 +124,27 @@ func TestCommandThatAConcurrentOneSupersedesIsSignedAgain(t *testing.T) {
 	f, node := newFixture(t, ledgertest.Config{}), &fakeNode{changeCount: 5, supersededCount: 2}
 	f.mustRunWithNode(node, "relay", "maintenance", "start", "--relay-id", "1", "--owner-key", f.getPath("sponsor.key"))
 	require.EqualValues(t, 7, node.body.Load().GetKnownChangeCount())
+}
+
+func TestDelayedTransactionDoesNotUndoACommandThatLeftItsStreamUnchanged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	path := f.writeStreamList(3, "")
+	f.mustRun("stream", "import", path)
+	f.mustRun("stream", "close", "s1")
+	closed, err := f.Client.GetStream(f.NewContext(), 2)
+	require.NoError(t, err)
+	network, err := f.Client.GetNetwork(f.NewContext())
+	require.NoError(t, err)
+
+	require.EqualValues(t, 1, f.queryObject("stream", "import", f.writeStreamList(1, ""))["unchanged_count"])
+	require.EqualValues(t, 1, f.queryObject("stream", "close", "s1", "s2")["closed_count"])
+	for _, action := range []transaction.Action{
+		&apiv1.CloseStream{StreamId: 1}, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{{Settings: closed.Settings, TotalFunding: 1}}},
+	} {
+		delayed := transaction.NewBody(action)
+		delayed.KnownChangeCount = new(network.Status.ChangeCount)
+		_, err := f.Client.Submit(f.NewContext(), f.sponsor, delayed)
+		assert.Equal(t, transaction.Superseded, client.GetRejectionCode(err), "%T", action)
+	}
 }

@@ -108,6 +108,8 @@ type streamImportCommand struct {
 type importPlan struct {
 	orders       []*apiv1.StreamOrder
 	createdCount int
+	// unchangedOrders cost nothing. Under rules 3 they are submitted to supersede a delayed closure of their streams.
+	unchangedOrders []*apiv1.StreamOrder
 	// cost includes registrationFee.
 	cost, registrationFee protocol.Amount
 }
@@ -130,7 +132,7 @@ func (c *streamImportCommand) Run(s *session) error {
 		return err
 	}
 	if !c.DryRun {
-		if err := submitBatches(s, key, plan.orders, "imported", func(batch []*apiv1.StreamOrder) transaction.Action {
+		if err := submitBatches(s, key, slices.Concat(plan.orders, plan.unchangedOrders), "imported", func(batch []*apiv1.StreamOrder) transaction.Action {
 			return &apiv1.CreateStreams{Streams: batch}
 		}); err != nil {
 			return err
@@ -233,6 +235,9 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			newNamesByCell[cell], stream = order.Settings.Name, nil
 			plan.createdCount++
 		} else if stream.TotalFunded >= order.TotalFunding {
+			if network.Status.GetRulesVersion() >= 3 {
+				order.ExpectedCost, plan.unchangedOrders = new(uint64(0)), append(plan.unchangedOrders, order)
+			}
 			continue
 		}
 		order.ExpectedCost = new(order.TotalFunding - stream.GetTotalFunded())

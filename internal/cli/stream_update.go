@@ -21,38 +21,39 @@ type ownStreamsSelector struct {
 	PublishedBy identity.PublicKey `placeholder:"PUBLIC_KEY" help:"Select the open streams of this publisher, in place of names."`
 }
 
-// findStreamIDs omits closed streams, and refuses one that is named unless skipsClosed.
-func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.PublicKey, skipsClosed bool) ([]uint32, error) {
+// findStreamIDs returns the selected open streams, and the named closed ones, which it refuses unless skipsClosed.
+func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.PublicKey, skipsClosed bool) (streamIDs, closedIDs []uint32, _ error) {
 	hasPublisher := f.PublishedBy != identity.PublicKey{}
 	if (len(f.Names) > 0) == (f.All || hasPublisher) || f.All && hasPublisher {
-		return nil, newUsageError("expected exactly one of stream names, --all and --published-by")
+		return nil, nil, newUsageError("expected exactly one of stream names, --all and --published-by")
 	}
 	if len(f.Names) == 1 {
 		stream, err := sponsorSelector{sponsorKeyFlag: f.sponsorKeyFlag}.findStream(s, f.Names[0])
-		return []uint32{stream.GetId()}, err
+		return []uint32{stream.GetId()}, nil, err
 	}
 	streams, err := listStreamsByName(s, sponsorKey)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isNamed, nameIndex := make(map[string]bool, len(f.Names)), newStreamNameIndex(streams)
 	for _, name := range f.Names {
 		if name = nameIndex.resolveName(name); streams[name] == nil {
-			return nil, fmt.Errorf("%w: stream named %q", client.ErrNotFound, name)
+			return nil, nil, fmt.Errorf("%w: stream named %q", client.ErrNotFound, name)
 		} else if !skipsClosed && streams[name].Status != apiv1.StreamStatus_STREAM_STATUS_OPEN {
-			return nil, transaction.Reject(transaction.WrongState, "stream %q is closed", name)
+			return nil, nil, transaction.Reject(transaction.WrongState, "stream %q is closed", name)
 		}
 		isNamed[name] = true
 	}
-	var streamIDs []uint32
 	for stream := range maps.Values(streams) {
 		isSelected := f.All || isNamed[stream.Settings.Name] || hasPublisher && bytes.Equal(stream.Settings.PublisherKey, f.PublishedBy[:])
 		if isSelected && stream.Status == apiv1.StreamStatus_STREAM_STATUS_OPEN {
 			streamIDs = append(streamIDs, stream.Id)
+		} else if isNamed[stream.Settings.Name] {
+			closedIDs = append(closedIDs, stream.Id)
 		}
 	}
 	slices.Sort(streamIDs)
-	return streamIDs, nil
+	return streamIDs, closedIDs, nil
 }
 
 // changeStreams submits the action that newAction returns for each batch of the selected streams. It prints a single
@@ -62,11 +63,21 @@ func (f ownStreamsSelector) changeStreams(s *session, countName string, skipsClo
 	if err != nil {
 		return err
 	}
-	streamIDs, err := f.findStreamIDs(s, key.Public(), skipsClosed)
+	streamIDs, closedIDs, err := f.findStreamIDs(s, key.Public(), skipsClosed)
 	if err != nil {
 		return err
 	}
-	if err := submitBatches(s, key, streamIDs, "changed", newAction); err != nil {
+	submittedIDs := streamIDs
+	if len(closedIDs) > 0 {
+		network, err := s.getNetwork()
+		if err != nil {
+			return err
+		}
+		if network.Status.GetRulesVersion() >= 3 { // A repeated closure supersedes a delayed creation of the same name.
+			submittedIDs = slices.Concat(streamIDs, closedIDs)
+		}
+	}
+	if err := submitBatches(s, key, submittedIDs, "changed", newAction); err != nil {
 		return err
 	}
 	if len(f.Names) == 1 {
