@@ -27,4 +27,4 @@ check showed with planted histories. It now permits the gap only if half of the 
 
 **Cost.** None.
 
-**Test.** `TestMoveThatTheIssuerMissedBeforeAClosureIsNoGap`, `TestLastRouteIsFinalUnlessAKeyWasMissed` and `TestGapAtAClosureNeedsACause`. `TestRestartedIssuerGrantsTheLastKeysOfAClosedStream` used to require the needless gap.
+**Test.** `TestMoveThatTheIssuerMissedBeforeAClosureIsNoGap`, `TestLastRouteIsFinalUnlessAKeyWasMissed` and `TestGapAtAClosureNeedsACause`. `TestRestartedIssuerGrantsTheLastKeysOfAClosedStream`, `TestLastGrantLeadsToTheRemainingMessages` and its browser counterpart used to require the needless gap.

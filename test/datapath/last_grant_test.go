@@ -32,7 +32,7 @@ var unseenClosures = map[string]unseenClosure{
 		n.restartIssuersWithNextServiceKey()
 		return payloads
 	}},
-	"issuers missed the last move": {mayHaveGapBefore: true, hasGapAfter: true, closeStream: func(n *testNetwork) [][]byte {
+	"issuers missed the last move": {mayHaveGapBefore: true, closeStream: func(n *testNetwork) [][]byte {
 		payloads := n.moveAndStopIssuers()
 		n.replaceRelay(relayCount + 1)
 		n.submitClosure()
