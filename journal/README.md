@@ -114,7 +114,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A dropper on a bursty stream makes the sentinel spend several times its budget, and stays](bugs/bursts-overdraw-sentinel-budget.md)
-- [A busy stream that closes after a fall of its relay count gives a needless possible gap](bugs/busy-stream-keeps-old-relay-count.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [A jury acquits a relay that closes each connection after its acknowledgement](bugs/close-after-acknowledgement-acquits-relay.md)
 - [In a small network, several silent relays that close idle connections outlast three epochs](bugs/closed-connection-ends-silence-watch.md)
@@ -186,6 +185,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Subscriptions between two ticks of an issuer multiply a relay's outage](bugs/brief-subscriptions-multiply-outage.md)
 - [An Ack that a publisher reads after a pause pays a relay that was down during a ledger outage](bugs/buffered-ack-pays-dead-relay.md)
 - [A slow page slows the publisher](bugs/busy-page-slows-publisher.md)
+- [A busy stream that closes after a fall of its relay count gives a needless possible gap](bugs/busy-stream-keeps-old-relay-count.md)
 - [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)
 - [The catch-up after a long ledger outage used up open cases' voting periods](bugs/catch-up-consumes-voting-period.md)
 - [New accounts at an epoch's end multiply another account's claims, so a relay that loses 0.5% loses pay](bugs/changed-billed-weight-multiplies-loss.md)

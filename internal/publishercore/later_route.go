@@ -18,6 +18,7 @@ type statedRoute struct {
 
 func (f *feed) recordRoute(state *apiv1.StreamAck) {
 	if len(state.GetRelayIds()) > 0 {
+		f.needsStatement = f.needsStatement || len(state.GetRelayIds()) < len(f.route.relayIDs) // See activateRoute.
 		f.route = statedRoute{version: state.GetRouteVersion(), relayIDs: slices.Sorted(slices.Values(state.GetRelayIds()))}
 	}
 }

@@ -184,11 +184,15 @@ func (s *Stream) activateRoute(index int) {
 	for _, feed := range s.feeds {
 		feed.mayHaveForgotten = false
 	}
-	s.feeds, s.actions.HasChangedRelays = nil, true
+	// A relay lowers max_relay_count only at a heartbeat, which the batches of a busy stream would postpone for good.
+	hasShrunk := s.phase == phaseRunning && len(routes[0].Relays) < len(s.feeds)
+	if s.feeds, s.actions.HasChangedRelays = nil, true; hasShrunk {
+		s.statement = nil
+	}
 	for _, feed := range s.allFeeds {
 		wasActive, isListed := feed.isActive, slices.Contains(routes[0].Relays, feed.relay)
 		if feed.isActive = isListed && !feed.mayHaveForgotten; isListed {
-			s.feeds, feed.needsStatement = append(s.feeds, feed), feed.needsStatement || !wasActive
+			s.feeds, feed.needsStatement = append(s.feeds, feed), feed.needsStatement || !wasActive || hasShrunk
 			s.scheduleFeed(feed)
 		}
 	}

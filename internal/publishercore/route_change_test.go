@@ -333,3 +333,27 @@ func TestStatementsHaveTheLargestRouteThatMayStillConfirm(t *testing.T) {
 	require.Equal(t, wire.TypeRunEnd, w.relays[0].latest.Type)
 	require.Equal(t, 3, w.relays[0].latest.GetRelayCount())
 }
+
+func TestBusyStreamSendsAHeartbeatWhenEitherSideLearnsOfASmallerRoute(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	w.setLaterRoute([]int{0, 1, 2, 3, 4}, 0)
+	p := w.startPublisher()
+	listStatedCounts := func(change func()) (counts []int) {
+		p.publishConfirmed("before")
+		earlierCount := len(w.listFrames(0, wire.TypeHeartbeat))
+		change()
+		for range 10 {
+			p.publishAll("after")
+			w.advanceTime(100 * time.Millisecond)
+		}
+		for _, frame := range w.listFrames(0, wire.TypeHeartbeat)[earlierCount:] {
+			header, err := frame.DecodeHeader()
+			require.NoError(t, err)
+			counts = append(counts, header.GetRelayCount())
+		}
+		return counts
+	}
+	require.Empty(t, listStatedCounts(func() {}))
+	require.Equal(t, []int{3}, listStatedCounts(func() { p.changeRoute(0, 1, 2) }), "the publisher's route")
+	require.Equal(t, []int{3}, listStatedCounts(func() { w.setLaterRoute([]int{0, 1, 2}, 0) }), "the relay's route")
+}
