@@ -54,16 +54,22 @@ func TestPagesInBrowser(t *testing.T) {
 	}
 
 	// A user searches for a stream, then follows the overview to a conviction.
-	require.NoError(t, chromedp.Do(ctx,
-		chromedp.Navigate(f.url),
-		chromedp.SendKeys(chromedp.CSS(`input[name=q]`), "onerror\r"),
-		chromedp.WaitVisible(chromedp.CSS(`input[value=onerror]`)),
-		chromedp.Click(chromedp.CSS(`a[href="/streams/1"]`)),
-		chromedp.WaitVisible(chromedp.CSS(`h1 .badge`))))
-	require.Equal(t, markupStreamName, browsertest.Run(ctx, t, chromedp.Text(chromedp.CSS(`h1 bdi`))))
-	require.NoError(t, chromedp.Do(ctx,
-		chromedp.Navigate(f.url), chromedp.Click(chromedp.CSS(`a[href="/cases/1"]`)), chromedp.WaitVisible(chromedp.CSS(`.seats`))))
+	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url)))
+	loadPage(ctx, t, chromedp.SendKeys(chromedp.CSS(`input[name=q]`), "onerror\r"), `input[value=onerror]`)
+	loadPage(ctx, t, chromedp.Click(chromedp.CSS(`a[href="/streams/1"]`)), `h1 .badge`)
+	require.Equal(t, markupStreamName, evaluateText(ctx, t, `[...document.querySelectorAll("h1 bdi")].find((name) => name.checkVisibility())?.innerText`))
+	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url)))
+	loadPage(ctx, t, chromedp.Click(chromedp.CSS(`a[href="/cases/1"]`)), `.seats`)
 	require.Equal(t, 21, browsertest.Run(ctx, t, chromedp.Evaluate[int](`document.querySelector(".seats").children.length`)))
+}
+
+// loadPage returns once the page to which action navigates has loaded and shows selector. Chromium invalidates every DOM
+// node ID at the end of parsing, so an action on a node that was found earlier can fail.
+func loadPage(ctx context.Context, t *testing.T, action chromedp.Action[chromedp.Void], selector string) {
+	t.Helper()
+	_, err := chromedp.RunResponse(ctx, action)
+	require.NoError(t, err)
+	require.NoError(t, chromedp.Do(ctx, chromedp.WaitVisible(chromedp.CSS(selector))))
 }
 
 // waitForExpression polls until the JavaScript expression is true.
@@ -100,7 +106,7 @@ func TestInteractionInBrowser(t *testing.T) {
 	t.Run("a refresh keeps typed text", func(t *testing.T) {
 		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url), chromedp.SendKeys(chromedp.CSS(`input[name=q]`), "Relay")))
 		waitForChange(ctx, t, pageTime)
-		require.NoError(t, chromedp.Do(ctx, chromedp.KeyEvent(" 9\r"), chromedp.WaitVisible(chromedp.CSS(`input[value="Relay 9"]`))))
+		loadPage(ctx, t, chromedp.KeyEvent(" 9\r"), `input[value="Relay 9"]`)
 		waitForText(ctx, t, "Relay 9 Active")
 	})
 
