@@ -111,6 +111,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
+- [Samples of a relay that catches up cost more than their budget is charged](bugs/backlog-samples-exceed-audit-budget.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
 - [A dropper on a bursty stream makes the sentinel spend several times its budget, and stays](bugs/bursts-overdraw-sentinel-budget.md)
@@ -143,6 +144,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A consumer that resumes after a revoked run gets a gap and no messages until the next run](bugs/resume-after-revoked-run-delivers-nothing.md)
 - [Sixteen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [With slow handshakes, a relay that is silent for seconds at a time is ejected late or not at all](bugs/slow-handshakes-hide-periodic-silence.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [A standby that supersedes an earlier publisher's run confirms nothing while one relay is down](bugs/takeover-needs-stopped-relay.md)

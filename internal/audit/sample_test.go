@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -79,4 +81,26 @@ func TestSampleLeavesARelayThatIsFarBehind(t *testing.T) {
 	sample := relayScript{acceptBehind, func(protocol.RelayID, int) bool { return true }}.runSample(t)
 	require.Zero(t, sample.delivered)
 	require.Positive(t, sample.getLoss(classPath))
+}
+
+// The first link opens while the relay catches up after a partition. The relay sends its backlog before the close reaches it.
+func TestSampleChargesTheBacklogOfARelayThatCatchesUp(t *testing.T) {
+	const backlogCount = 48 // The batch limit of a subscription's first ticket.
+	sendBacklog := func(relay protocol.RelayID, dialCount int, head wire.Header) []subscribercore.LinkEvent {
+		if relay != scriptedTarget || dialCount > 1 {
+			return acceptDial(relay, dialCount, head)
+		}
+		events := acceptDial(relay, dialCount, newScriptedBatch(-backlogCount))
+		for index := range backlogCount {
+			events = append(events, subscribercore.LinkEvent{Kind: subscribercore.LinkFrame, Header: newScriptedBatch(index + 1 - backlogCount)})
+		}
+		return events
+	}
+	sample := relayScript{sendBacklog, func(protocol.RelayID, int) bool { return true }}.runSample(t)
+	require.False(t, sample.hasLoss())
+	var violation error
+	if sample.cost.messages < backlogCount {
+		violation = fmt.Errorf("the sample cost its budget %.0f messages, expected at least the %d that the relay sent", sample.cost.messages, backlogCount)
+	}
+	expectedfailure.Require(t, "backlog-samples-exceed-audit-budget", violation)
 }

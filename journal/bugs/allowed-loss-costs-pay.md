@@ -41,9 +41,10 @@ falls on the start of bursts, in twelve seeds. One billed account of a busy posi
 Adding that sampling error to the new claim left both relays 100%, but total droppers 25% to 50% and 10% droppers 89% to 97%. Adding it in proportion to each receipt's loss fixed
 only the first pattern, and left total droppers 23% to 49%. Paying a relay that forwards nothing is the worse fault.
 
-**Also seen, with every account billed.** In `trials --seed 20270109 --pattern '^honest-one_burst$'` at full scale, the worst relay with a poor link kept 95.3%: receipts burned 14% of
-one epoch's pay. The worst in `no-sentinel-honest` kept 96.6% at 6c6c516c, and 99.3% after later changes to the audit. The model limits a burst to 1% of the preceding epoch length,
-and does not record what share of the paid epoch it was. Whether the receipts or the model are wrong was not traced, and only that command shows it.
+**No bug: loss in one burst, with every account billed.** In `trials --seed 20270109 --pattern '^honest-one_burst$'` at full scale, the worst relay with a poor link keeps 95.3%. The model limits a burst to 1% of the
+preceding epoch length, and that relay's deliveries then halved. It lost 2.24% of the paid epoch, for which the rule burns 13.8%, and receipts burned 14.2%. The other two relays below 99% lost 1.41% and 1.52% of an epoch, and
+the six in 60 runs at a twentieth of the scale 1.85% or more. None was within its allowance. The experiment still counts them, and so misses its target.
+`TestBurstCostsPayOnlyInAnEpochAboveTheAllowance` in internal/sim/trials checks each epoch against its own loss. The worst in `no-sentinel-honest` kept 96.6% at 6c6c516c, and 99.3% later; that was not traced.
 
 **Test.** `TestOpenBugs/allowed-loss-costs-pay` in internal/sim/trials, an expected failure in virtual time, now has the loss on single subscribers. Its former network passes as
 `TestSmallNetworkKeepsItsPromises/allowed_loss_with_few_billed_accounts`, beside `allowed_loss_while_the_load_rises`.

@@ -25,7 +25,7 @@ itself judged deductions, which receipts make only at random. It showed none in 
 **Rejected by argument.** Priority for the steady stream in the publisher's socket does not help the relays whose connections only share the uplink. Dialing
 as soon as the late frame arrives is still after the loss.
 
-**Cost.** With a deadline under 4.5 s, a relay receives and verifies the stream twice, sends one more copy, and holds two more connections. The default of 5 s is
+**Cost.** With a deadline under 4.5 s, a relay receives and verifies the stream twice, sends one more copy, and holds two more connections. In `reference` that is [30% more processor time](slow-handshakes-hide-periodic-silence.md) for each relay. The default of 5 s is
 unchanged, so a first burst that blocks one link for over 5 s can still count. A peer that delays its copies breaks the ring, and a copy takes one hop for each relay.
 
 **Tests.** internal/relay/peer_ring_test.go.

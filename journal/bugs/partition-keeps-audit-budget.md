@@ -26,7 +26,6 @@ is about 0.15 points below real processes. Nothing tells the ledger how many sub
 A capacity that follows the confirmed deliveries, no samples of absent relays, and both together each left 1.07% to 1.31% in a harsher model, from 1.14% to
 1.27%. The sentinel spent its savings when the partition healed.
 
-**Also seen.** At 7b5df67c, `ledger-faults` reached 1.27% on real processes and broke no other promise. Its audit messages rose from about 30 to 490 a second after the first partition.
-An [earlier run](../single-machine-runs.md) had 0.91%. The rise was not traced, so it may have another cause.
+On real processes the samples also [cost more than they are charged](backlog-samples-exceed-audit-budget.md) when a partition heals. A further run on a busy machine reached 1.29% in the three epochs that cover the heal and the short partitions, and 0.86% in the first three.
 
 **Test.** `TestPartitionKeepsAuditTrafficUnderItsLimit` in internal/sim/trials, an expected failure in virtual time.

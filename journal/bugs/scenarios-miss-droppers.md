@@ -35,10 +35,8 @@ honest relay. Of those, 34 are rows of droppers in the mixed experiments, withou
 [pay for confined loss](confined-loss-stays-paid.md). A relay with a poor link kept 98.9% in `no-sentinel-honest`, and 91% in
 `load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md).
 
-At 7b5df67c four scenarios and the demo ran once on real processes, and ejected no honest relay. The demo, `honest-shared-outage` and `honest-restarts` passed, and `ledger-faults`
-[exceeded the audit's share](partition-keeps-audit-budget.md). `reference`, which used about 25 of 32 cores and delayed a subscriber process by 2 s, lost no message but failed P3 and P4. Of its three `on_off` droppers one was ejected
-after 37 s, one after 170 s of the 135 allowed, and one stayed with 54% of its pay. Audit messages reached 1.32%. An [earlier run](../single-machine-runs.md) ejected all three within 140 s, at 0.92%.
-That difference was not traced, and only the scenario itself shows it.
+At 7b5df67c four scenarios and the demo ran once on real processes, and ejected no honest relay. The demo, `honest-shared-outage` and `honest-restarts` passed. `ledger-faults`
+[exceeded the audit's share](backlog-samples-exceed-audit-budget.md). So did `reference`, which also [missed two droppers](slow-handshakes-hide-periodic-silence.md).
 
 At 6c6c516c, 27 of the 47 experiments ran at full scale with `--seed 20270109`, and ejected no honest relay. [Guarantees](../../docs/guarantees.md) has their figures. In `load-change-mixed` 698 of 900
 droppers had their outcome, and in `nearly-idle-mixed` 757, with none of 36 `burst_only`. The `mixed-*`, `cartel-*` and `unlisted*` experiments, and three without a sentinel, did not run.

@@ -160,6 +160,26 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 	}
 }
 
+// After the fall in load, a burst of 1% of the preceding epoch length is more than 1% of its own epoch.
+func TestBurstCostsPayOnlyInAnEpochAboveTheAllowance(t *testing.T) {
+	t.Parallel()
+	result := runSmallNetwork(t, func(config *world.Config) {
+		config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern = 0.5, scenario.LossOneBurst
+		addLoadChange(config.Scenario, 5, 480)
+	})
+	var allowedCount, deductedCount int
+	for _, epoch := range result.LossyEpochs {
+		if epoch.Loss > adversary.MaxHonestLossRate && epoch.DeductedPay > 0 {
+			deductedCount++
+		} else if epoch.Loss > 0 && epoch.Loss <= adversary.MaxHonestLossRate {
+			allowedCount++
+			require.LessOrEqual(t, epoch.DeductedPay, (1-minHonestPayRatio)*epoch.AssignedPay, "loss %.2f%%", 100*epoch.Loss)
+		}
+	}
+	require.Positive(t, allowedCount)
+	require.Positive(t, deductedCount)
+}
+
 // Each name is that of a file in journal/bugs.
 func TestOpenBugs(t *testing.T) {
 	t.Parallel()

@@ -17,11 +17,16 @@ import (
 // maxScenarioSeeds is the number of runs in which a scenario that breaks P3 must show it.
 const maxScenarioSeeds = 48
 
-// checkScenarioDroppers runs a shipped scenario in virtual time, without the faults that only real processes have. It
-// returns the first dropper that lost a tenth of its deliveries and misses its outcome.
-func checkScenarioDroppers(t *testing.T, name string) error {
+func loadShippedScenario(t *testing.T, name string) *scenario.Scenario {
+	t.Helper()
 	run, err := scenario.Load(filepath.Join("..", "..", "..", "scenarios", name+".toml"))
 	require.NoError(t, err)
+	return run
+}
+
+// checkScenarioDroppers runs a shipped scenario in virtual time, without the faults that only real processes have. It
+// returns the first dropper that lost a tenth of its deliveries and misses its outcome.
+func checkScenarioDroppers(t *testing.T, run *scenario.Scenario) error {
 	run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventRateChange })
 	traffic, window := world.NewTraffic(run), adversary.PromiseEpochCount*run.Run.EpochS.Duration()
 	for seed := range uint64(maxScenarioSeeds) {
@@ -50,12 +55,20 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, name))
+			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name)))
 		})
 	}
 }
 
 func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkScenarioDroppers(t, "adversaries/demo-without-sentinel"))
+	require.NoError(t, checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel")))
+}
+
+// The round-trip time stands for the slow handshakes of a busy machine.
+func TestPeriodicSilenceIsEjectedDespiteSlowHandshakes(t *testing.T) {
+	t.Parallel()
+	run := loadShippedScenario(t, "reference")
+	run.Network.SiteRTTMs = 600
+	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run))
 }
