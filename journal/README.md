@@ -125,6 +125,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [In a small network a refusing relay is ejected late if half of the lookups of its name fail](bugs/frequent-failed-lookups-delay-ejection.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
+- [An import recreates a stream that is closed while it runs, and reports it as unchanged](bugs/import-recreates-closed-stream.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A large view does not arrive on a slow link with short epochs](bugs/large-watch-part-times-out.md)
