@@ -25,6 +25,9 @@ check showed with planted histories. It now permits the gap only if half of the 
 
 **Wrong guess.** That a closure during an outage would show the stale grant at once. It appeared in none of 27 runs on an overloaded machine, where three others had a majority of new relays.
 
+**Result.** In 78 runs with the stricter check it reported no gap. Two of them failed otherwise, at a load average above 400 on 32 cores: a node lost its majority during the probe of the watch reserve,
+and no transaction happened to go to a minority. The tests of internal/relaynode also time out on such a machine.
+
 **Cost.** None.
 
 **Test.** `TestMoveThatTheIssuerMissedBeforeAClosureIsNoGap`, `TestLastRouteIsFinalUnlessAKeyWasMissed` and `TestGapAtAClosureNeedsACause`. `TestRestartedIssuerGrantsTheLastKeysOfAClosedStream`, `TestLastGrantLeadsToTheRemainingMessages` and its browser counterpart used to require the needless gap.
