@@ -8,6 +8,7 @@ is the design on paper that preceded the code.
 | Area | Entry | Decision |
 |---|---|---|
 | Background | [prior-work](prior-work.md) | What was taken from, and avoided in, Streamr, Algorand, Kleros, Storj and election audits |
+| | [pinned-rules](pinned-rules.md) | Recorded calls of the tests pin the released rules 3 |
 | | [assumptions-review](assumptions-review.md) | Faults that a reading against the libraries and hostile input found, and those left |
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [tickets-and-slots](tickets-and-slots.md) | Random slots, long-lived tickets, and a subscriber without a goroutine |

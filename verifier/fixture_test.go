@@ -3,7 +3,6 @@ package verifier_test
 import (
 	"bufio"
 	"bytes"
-	"flag"
 	"os"
 	"testing"
 
@@ -11,16 +10,12 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/verifier"
 )
 
-var updateFixtures = flag.Bool("update", false, "rewrite the version 3 fixture in testdata")
-
-// readFixture first replaces the file with the result of create if -update is set. create is nil for a released version.
-func readFixture(t *testing.T, name string, create func() []byte) []byte {
-	if *updateFixtures && create != nil {
-		require.NoError(t, os.WriteFile("testdata/"+name, create(), 0o644))
-	}
+// readFixture returns a file that a release wrote. Never rewrite one.
+func readFixture(t *testing.T, name string) []byte {
 	content, err := os.ReadFile("testdata/" + name)
 	require.NoError(t, err)
 	return content
@@ -28,33 +23,35 @@ func readFixture(t *testing.T, name string, create func() []byte) []byte {
 
 func verifyFixture(t *testing.T, export []byte) *verifier.Report {
 	report, err := verifier.Verify(t.Context(), bytes.NewReader(export), verifier.Options{})
-	require.NoError(t, err, "released rules must not change; for unreleased ones run: go test ./verifier -run Fixture -update")
+	require.NoError(t, err, "released rules must not change")
 	return report
 }
 
 func TestVersion1FixtureVerifiesWithCaveats(t *testing.T) {
-	report := verifyFixture(t, readFixture(t, "v1.export", nil))
+	report := verifyFixture(t, readFixture(t, "v1.export"))
 	require.EqualValues(t, 1, report.RulesVersion)
 	require.False(t, report.IsAuthenticated)
 	require.Len(t, report.Caveats, 2)
 }
 
 func TestVersion2FixtureVerifies(t *testing.T) {
-	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v2.export", nil)), 2)
+	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v2.export")), 2)
 }
 
 // The second release restored a backup that directly followed a repeated transfer, and then wrote this export.
 func TestVersion2FixtureWithoutARepeatsFeeVerifiesWithACaveat(t *testing.T) {
-	report := verifyFixture(t, readFixture(t, "omitted-fee-v2.export", nil))
+	report := verifyFixture(t, readFixture(t, "omitted-fee-v2.export"))
 	require.True(t, report.IsAuthenticated)
 	require.Contains(t, report.Caveats[len(report.Caveats)-1], "does not list the fees of 1 repeated")
 }
 
 func TestVersion3FixtureVerifies(t *testing.T) {
-	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v3.export", func() []byte {
-		encoded, _ := parseExport(t, runSmallLedger(t)).encode()
-		return encoded
-	})), 3)
+	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v3.export")), 3)
+}
+
+func TestNewestRulesVerify(t *testing.T) {
+	encoded, _ := parseExport(t, runSmallLedger(t)).encode()
+	requireCompleteReport(t, verifyFixture(t, encoded), state.MaxRulesVersion)
 }
 
 func requireCompleteReport(t *testing.T, report *verifier.Report, rulesVersion uint32) {
@@ -78,9 +75,9 @@ func TestUpgradedFixtureReplaysToItsSnapshotAndContinues(t *testing.T) {
 		require.NoError(t, builder.CaptureSnapshot().Write(&encoded))
 		return encoded.Bytes()
 	}
-	snapshot := readFixture(t, "upgraded-v2.snapshot", nil)
+	snapshot := readFixture(t, "upgraded-v2.snapshot")
 	builder.revealRounds(builder.newThresholdSigner(builder.GetBeaconState().Active, 1, 2))
-	export := readFixture(t, "upgraded-v2.export", nil)
+	export := readFixture(t, "upgraded-v2.export")
 	require.True(t, verifyFixture(t, export).IsAuthenticated)
 
 	reader := bytes.NewReader(export)

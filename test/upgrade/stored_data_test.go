@@ -74,16 +74,16 @@ func (l *ledger) requireRecordedOutputs() {
 	}
 }
 
-// requireAuthenticatedUpgrade activates rules 3, and verifies an export that has a whole epoch under them.
+// requireAuthenticatedUpgrade activates rules 4, and verifies an export that has a whole epoch under them.
 func (l *ledger) requireAuthenticatedUpgrade(storedVersion int) {
 	l.t.Helper()
-	require.Contains(l.t, l.mustRun("status"), "admin activate-rules 3")
+	require.Contains(l.t, l.mustRun("status"), "admin activate-rules 4")
 	l.activateNewestRules()
 	require.NotContains(l.t, l.mustRun("status"), "admin activate-rules")
 	l.mustRun("epoch wait")
 	l.mustRun("export --out upgraded.export")
 	require.Regexp(l.t, fmt.Sprintf(`authenticated +%t\nrules_version +%d`, storedVersion > 1, storedVersion), l.mustRun("verify first.export"))
-	require.Regexp(l.t, `authenticated +true\nrules_version +3`, l.mustRun("verify upgraded.export"))
+	require.Regexp(l.t, `authenticated +true\nrules_version +4`, l.mustRun("verify upgraded.export"))
 	l.mustRun("verify upgraded.export --extends first.export")
 	l.requireRecordedOutputs()
 }
@@ -93,6 +93,8 @@ func TestStoredLedgerOfTheFirstReleaseContinues(t *testing.T) { checkStoredLedge
 func TestStoredLedgerOfTheSecondReleaseContinues(t *testing.T) {
 	checkStoredLedger(t, 2, "127.83.74.4")
 }
+
+func TestStoredLedgerOfTheThirdReleaseContinues(t *testing.T) { checkStoredLedger(t, 3, "127.83.74.6") }
 
 func checkStoredLedger(t *testing.T, version int, host string) {
 	t.Parallel()
@@ -123,6 +125,8 @@ func TestStoredDevnetOfTheFirstReleaseContinues(t *testing.T) { checkStoredDevne
 func TestStoredDevnetOfTheSecondReleaseContinues(t *testing.T) {
 	checkStoredDevnet(t, 2, "127.83.74.3")
 }
+
+func TestStoredDevnetOfTheThirdReleaseContinues(t *testing.T) { checkStoredDevnet(t, 3, "127.83.74.5") }
 
 func checkStoredDevnet(t *testing.T, version int, host string) {
 	t.Parallel()

@@ -180,19 +180,19 @@ func (l *ledger) requireAgreement() {
 
 func (l *ledger) activateNewestRules() {
 	l.waitUntil("the activation is accepted", func() bool {
-		_, err := l.runCommand("admin activate-rules 3")
+		_, err := l.runCommand("admin activate-rules 4")
 		return err == nil
 	})
-	l.waitUntil("rules 3 are active", func() bool {
+	l.waitUntil("rules 4 are active", func() bool {
 		var status map[string]any
 		require.NoError(l.t, json.Unmarshal([]byte(l.mustRun("status --json")), &status))
-		return status["rules_version"] == 3.0
+		return status["rules_version"] == 4.0
 	})
 }
 
 // requireRefusal requires that an older release has not opened the directory of node id.
 func (l *ledger) requireRefusal(id int) {
-	l.waitUntil("the older release refuses the directory", func() bool { return strings.Contains(l.readLog(id), "format_version is 3") })
+	l.waitUntil("the older release refuses the directory", func() bool { return strings.Contains(l.readLog(id), "format_version is 4") })
 	require.ErrorContains(l.t, l.nodes[id].GetExitError(), "exit status 1")
 }
 
@@ -258,7 +258,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 		l.restartNodes(step.binary, step.id)
 		l.requireAgreement()
 	}
-	_, err := l.runCommand("admin activate-rules 3 --members 1.json")
+	_, err := l.runCommand("admin activate-rules 4 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")
 	require.NoError(t, l.newCommand(second, "verify mixed.export --extends second.export").Run())
@@ -281,7 +281,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	l.restartNodes(current, 1, 2, 3)
 	l.requireAgreement()
 	l.mustRun("export --out upgraded.export")
-	require.Regexp(t, `authenticated +true\nrules_version +3`, l.mustRun("verify upgraded.export --extends mixed.export"))
+	require.Regexp(t, `authenticated +true\nrules_version +4`, l.mustRun("verify upgraded.export --extends mixed.export"))
 	require.Error(t, l.newCommand(second, "verify upgraded.export").Run())
 }
 
@@ -357,7 +357,7 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 		l.requireAgreement()
 	}
 	require.NotContains(t, l.readLog(3), "envelope was ignored")
-	_, err := l.runCommand("admin activate-rules 3 --members 1.json")
+	_, err := l.runCommand("admin activate-rules 4 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")
 	require.NoError(t, l.newCommand(first, "verify mixed.export").Run())

@@ -133,6 +133,8 @@ func TestRandomHistoriesRestoreAndReconcile(t *testing.T) {
 					ledger.activateRules(2)
 				case 400 + seed*37%300:
 					ledger.activateRules(3)
+				case 700 + seed*37%100:
+					ledger.activateRules(4)
 				}
 				workload.RunRound()
 			}

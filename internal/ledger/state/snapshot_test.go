@@ -3,7 +3,6 @@ package state_test
 import (
 	"bytes"
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"os"
 	"testing"
@@ -17,15 +16,12 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 )
 
-var updateFixtures = flag.Bool("update", false, "rewrite the fixtures in testdata")
-
 func getFixturePaths(version int) (genesisPath, snapshotPath string) {
 	return fmt.Sprintf("testdata/genesis-v%d.json", version), fmt.Sprintf("testdata/snapshot-v%d.bin", version)
 }
 
-// writeFixtures writes only those of the newest version.
-func writeFixtures(t *testing.T) {
-	genesisFixture, snapshotFixture := getFixturePaths(state.MaxRulesVersion)
+// createSnapshot repeats the history of the fixtures under the newest rules.
+func createSnapshot(t *testing.T) (*apiv1.Genesis, []byte) {
 	network := launchNetwork(t, 8, largeStake, newOrder("quotes", 5, 500, 5000), newOrder("scores", 9, 70, 100))
 	network.AdvanceEpochs(1)
 	network.Silent[2] = true
@@ -37,10 +33,7 @@ func writeFixtures(t *testing.T) {
 	network.MustSubmit(publisher, newServiceReport(4, 0, network.GetTime()))
 	network.CreateStreams(newOrder("pending", 2, 10, 100))
 	network.Seal(network.GetTime())
-	encoded, err := genesis.Encode(network.GetGenesis())
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(genesisFixture, encoded, 0o644))
-	require.NoError(t, os.WriteFile(snapshotFixture, writeSnapshot(t, network), 0o644))
+	return network.GetGenesis(), writeSnapshot(t, network)
 }
 
 func readFixtures(t require.TestingT, version int) (*apiv1.Genesis, []byte) {
@@ -58,15 +51,20 @@ func TestVersion1SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 1) }
 
 func TestVersion2SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 2) }
 
-func TestVersion3SnapshotOpens(t *testing.T) {
-	if *updateFixtures {
-		writeFixtures(t)
-	}
-	checkSnapshotFixture(t, 3)
+func TestVersion3SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 3) }
+
+// Version 4 is unreleased, so its snapshot has no fixture.
+func TestVersion4SnapshotOpens(t *testing.T) {
+	initial, snapshot := createSnapshot(t)
+	checkSnapshot(t, 4, initial, snapshot)
 }
 
 func checkSnapshotFixture(t *testing.T, version int) {
 	initial, snapshot := readFixtures(t, version)
+	checkSnapshot(t, version, initial, snapshot)
+}
+
+func checkSnapshot(t *testing.T, version int, initial *apiv1.Genesis, snapshot []byte) {
 	reader := bytes.NewBuffer(append(bytes.Clone(snapshot), "trailer"...))
 	restored, err := state.ReadSnapshot(initial, reader)
 	require.NoError(t, err)
@@ -94,11 +92,11 @@ func alterSnapshot(t *testing.T, snapshot []byte, alter func(*statepb.SnapshotRe
 }
 
 func TestInvalidSnapshotIsRefused(t *testing.T) {
-	initial, snapshot := readFixtures(t, state.MaxRulesVersion)
+	initial, snapshot := createSnapshot(t)
 	for expected, alter := range map[string]func(*statepb.SnapshotRecord){
-		"format_version is 4": func(r *statepb.SnapshotRecord) {
+		"format_version is 5": func(r *statepb.SnapshotRecord) {
 			if preamble := r.GetPreamble(); preamble != nil {
-				preamble.FormatVersion = 4
+				preamble.FormatVersion = 5
 			}
 		},
 		"genesis supply is": func(r *statepb.SnapshotRecord) {
@@ -133,7 +131,7 @@ func TestInvalidSnapshotIsRefused(t *testing.T) {
 }
 
 func FuzzReadSnapshot(f *testing.F) {
-	initial, snapshot := readFixtures(f, state.MaxRulesVersion)
+	initial, snapshot := readFixtures(f, 3)
 	f.Add(snapshot)
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
 		if restored, err := state.ReadSnapshot(initial, bytes.NewReader(encoded)); err == nil {

@@ -8,10 +8,10 @@ import (
 )
 
 // MaxRulesVersion is the highest version of the ledger rules that this release implements.
-const MaxRulesVersion = 3
+const MaxRulesVersion = 4
 
-// ruleSet is everything in which the versions of the ledger rules differ. The rest of the package is one engine for
-// all of them, and consults this table instead of comparing version numbers. A released version never changes, because
+// ruleSet has the differences between the versions of the ledger rules. The rest of the package is one engine for all
+// of them. A mechanism that rules 4 replace is selected by version, and adds no flag. A released version never changes, because
 // stored histories are replayed through it; for version 1 that includes the text of each rejection.
 type ruleSet struct {
 	version uint32
@@ -156,7 +156,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules := getRuleSet(2)
 		rules.version = 3
 		rules.activate = (*State).activateRules3
-		rules.parseTransaction = transaction.ParseStrictly
+		rules.parseTransaction = transaction.ParseAsVersion3
 		rules.defersRepeatFees = false
 		rules.extendsUnpaidRequests = true
 		rules.retiresKeys = true
@@ -185,6 +185,12 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.recordsStoppedPublishers = true
 		rules.attributesLateIncome = true
 		rules.countsChanges = true
+		return rules
+	case 4:
+		rules := getRuleSet(3)
+		rules.version = 4
+		rules.activate = (*State).activateRules4
+		rules.parseTransaction = transaction.ParseStrictly
 		return rules
 	}
 	return nil
@@ -262,3 +268,6 @@ func (s *State) activateRules3() {
 	s.retirePreviousKeys()
 	s.activateCourtRules3()
 }
+
+// activateRules4 converts a state of rules 3.
+func (s *State) activateRules4() {}

@@ -36,11 +36,13 @@ func TestVersion1ExportsReplayExactly(t *testing.T) {
 	}
 }
 
-// The second release wrote these exports in the same way. Seed 101 began under rules 1. Never rewrite them.
-func TestVersion2ExportsReplayExactly(t *testing.T) {
+// The second and third release wrote these exports in the same way. Odd seeds began under rules 1. Never rewrite them.
+func TestVersion2And3ExportsReplayExactly(t *testing.T) {
 	for path, stateHash := range map[string]string{
 		"testdata/seed100-v2.export.gz": "27b8095a0cf7a663355599a5245b0508d38ef2fd417c77a7a8807f2276b8254e",
 		"testdata/seed101-v2.export.gz": "c35739e4c3aa1de104dab2f1fbb44367ffe10b969ca95053bea1fd13fdb222ba",
+		"testdata/seed200-v3.export.gz": "3109791896a0e071e66fe87fbd31e7c9972202995f59517e6fd00460b2992572",
+		"testdata/seed201-v3.export.gz": "996ce6445b2fcac9d579bf74886615dbdf92415cadef522f69ff5ff76b77054d",
 	} {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()

@@ -42,25 +42,68 @@ var version1Fields = map[protoreflect.Name][]protowire.Number{
 	"WithdrawStake":       {1},
 }
 
-// version3Fields lists the field numbers that rules 2 do not know.
-var version3Fields = map[protoreflect.Name][]protowire.Number{
-	"TransactionBody":  {3, 50, 51},
-	"WithholdingClaim": {20},
+// version2Fields lists the field numbers that rules 2 added. It never changes.
+var version2Fields = map[protoreflect.Name][]protowire.Number{
+	"ActivateRules":         {1},
+	"AdmitSponsor":          {3},
+	"Audience":              {3, 4, 5},
+	"CastVote":              {6, 7, 8},
+	"ChangeLedgerMembers":   {3},
+	"CloseStreams":          {1},
+	"DeliveryQuality":       {1, 2, 3, 4},
+	"DowntimePeriod":        {1, 2, 3},
+	"JoinRelay":             {6},
+	"Period":                {1, 2},
+	"ReduceStake":           {1, 2},
+	"ReplaceAdminKey":       {1, 2},
+	"ReplaceNodeKey":        {1, 2, 3},
+	"ReportAudiences":       {2},
+	"ReportDeliveryQuality": {1, 2},
+	"ReportService":         {1},
+	"SampleSummary":         {22, 23, 24},
+	"SamplingHint":          {1, 2, 3, 4, 5},
+	"SentinelRecord":        {4},
+	"ServiceRecord":         {1, 2, 3},
+	"SponsorServices":       {4},
+	"StreamOrder":           {3},
+	"StreamSettings":        {8},
+	"StreamUpdate":          {1, 2, 3, 4, 5, 6},
+	"TransactionBody":       {14, 15, 26, 27, 28, 36, 37, 43, 44},
+	"Transfer":              {3},
+	"UpdateRelay":           {4, 5, 6, 7},
+	"UpdateStreams":         {1},
+	"WithholdPay":           {1, 2, 3, 4},
+	"WithholdingClaim":      {1, 2, 3, 4, 5},
 }
 
-// IsVersion3Field reports whether rules 2 do not know field.
-func IsVersion3Field(field protoreflect.FieldDescriptor) bool {
-	return slices.Contains(version3Fields[field.ContainingMessage().Name()], field.Number())
+// version3Fields lists the field numbers that rules 3 added. It never changes.
+var version3Fields = map[protoreflect.Name][]protowire.Number{
+	"EscrowServiceKey":     {1},
+	"OutagePart":           {1, 2},
+	"StoreReplacedSecrets": {1, 2, 3},
+	"TransactionBody":      {3, 50, 51},
+	"WithholdingClaim":     {20},
+}
+
+// GetFirstVersion returns the first version of the rules that knows field. A field that no table lists needs rules 4.
+func GetFirstVersion(field protoreflect.FieldDescriptor) uint32 {
+	version := uint32(1)
+	for _, fields := range []map[protoreflect.Name][]protowire.Number{version1Fields, version2Fields, version3Fields} {
+		if slices.Contains(fields[field.ContainingMessage().Name()], field.Number()) {
+			break
+		}
+		version++
+	}
+	return version
 }
 
 // messageSchema indexes a message's fields by number, which is faster than its descriptor.
 type messageSchema map[protowire.Number]fieldSchema
 
 type fieldSchema struct {
-	descriptor    protoreflect.FieldDescriptor // Nil for an unknown field.
-	isInVersion1  bool
-	needsVersion3 bool
-	message       messageSchema // Nil unless the field is a message.
+	descriptor   protoreflect.FieldDescriptor // Nil for an unknown field.
+	firstVersion uint32
+	message      messageSchema // Nil unless the field is a message.
 }
 
 var bodySchema = newMessageSchema(new(apiv1.TransactionBody).ProtoReflect().Descriptor())
@@ -69,8 +112,7 @@ func newMessageSchema(message protoreflect.MessageDescriptor) messageSchema {
 	schema := make(messageSchema)
 	for index := range message.Fields().Len() {
 		descriptor := message.Fields().Get(index)
-		field := fieldSchema{descriptor: descriptor, isInVersion1: slices.Contains(version1Fields[message.Name()], descriptor.Number())}
-		field.needsVersion3 = IsVersion3Field(descriptor)
+		field := fieldSchema{descriptor: descriptor, firstVersion: GetFirstVersion(descriptor)}
 		if descriptor.Message() != nil {
 			field.message = newMessageSchema(descriptor.Message())
 		}
@@ -112,9 +154,8 @@ func readVarint(encoded []byte) (value uint64, size int) {
 
 // fieldUsage classifies the fields of a transaction, at any depth.
 type fieldUsage struct {
-	hasUnknownField  bool // A field that this release does not know.
-	hasLaterField    bool // A field that it knows and rules 1 do not.
-	hasVersion3Field bool // A field that it knows and rules 2 do not.
+	hasUnknownField bool   // A field that this release does not know.
+	requiredVersion uint32 // The first version of the rules that knows all the other fields.
 }
 
 // scanFields stops at a malformed field, which decoding reports.
@@ -127,8 +168,7 @@ func (u *fieldUsage) scanFields(encoded []byte, schema messageSchema) {
 		encoded = encoded[len(field.encoded):]
 		known := schema[field.number]
 		u.hasUnknownField = u.hasUnknownField || known.descriptor == nil
-		u.hasLaterField = u.hasLaterField || known.descriptor != nil && !known.isInVersion1
-		u.hasVersion3Field = u.hasVersion3Field || known.needsVersion3
+		u.requiredVersion = max(u.requiredVersion, known.firstVersion)
 		if known.message != nil {
 			u.scanFields(field.payload, known.message)
 		}
@@ -144,7 +184,7 @@ func unmarshalVersion1(encoded []byte, schema messageSchema, message protoreflec
 		}
 		encoded = encoded[len(field.encoded):]
 		switch known := schema[field.number]; {
-		case known.descriptor != nil && !known.isInVersion1:
+		case known.firstVersion > 1:
 			message.SetUnknown(append(message.GetUnknown(), field.encoded...))
 		case known.message == nil || field.payload == nil:
 			err = message.Interface().(interface{ UnmarshalVT([]byte) error }).UnmarshalVT(field.encoded)
@@ -165,7 +205,7 @@ func (c *Checked) decodeBody(encoded []byte) error {
 	c.Body, c.encodedBody = new(apiv1.TransactionBody), encoded
 	c.usage.scanFields(encoded, bodySchema)
 	err := c.Body.UnmarshalVT(encoded)
-	if err != nil && c.usage.hasLaterField {
+	if err != nil && c.usage.requiredVersion > 1 {
 		// A history of rules 1 may use a later field's number with any content.
 		c.Body, c.usage.hasUnknownField = new(apiv1.TransactionBody), true
 		return unmarshalVersion1(encoded, bodySchema, c.Body.ProtoReflect())
@@ -176,7 +216,7 @@ func (c *Checked) decodeBody(encoded []byte) error {
 // ParseAsVersion1 returns the transaction as rules 1 see it: every later field is an unknown field. A non-nil error is
 // a *Rejection.
 func ParseAsVersion1(checked Checked) (Checked, error) {
-	if !checked.usage.hasLaterField {
+	if checked.usage.requiredVersion <= 1 {
 		return checked, nil
 	}
 	checked.Body = new(apiv1.TransactionBody)
@@ -190,9 +230,14 @@ func ParseAsVersion1(checked Checked) (Checked, error) {
 }
 
 // ParseAsVersion2 is ParseStrictly for rules 2, whose release refused every later field as unknown.
-func ParseAsVersion2(checked Checked) (Checked, error) {
-	if checked.usage.hasVersion3Field {
-		return Checked{}, Reject(Malformed, "the transaction needs rules 3, which the admin has not activated on this network")
+func ParseAsVersion2(checked Checked) (Checked, error) { return parseAsVersion(checked, 2) }
+
+// ParseAsVersion3 is the same for rules 3.
+func ParseAsVersion3(checked Checked) (Checked, error) { return parseAsVersion(checked, 3) }
+
+func parseAsVersion(checked Checked, version uint32) (Checked, error) {
+	if required := checked.usage.requiredVersion; required > version {
+		return Checked{}, Reject(Malformed, "the transaction needs rules %d, which the admin has not activated on this network", required)
 	}
 	return ParseStrictly(checked)
 }

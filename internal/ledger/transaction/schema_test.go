@@ -66,7 +66,7 @@ func FuzzUnmarshalVersion1(f *testing.F) {
 		var usage fieldUsage
 		usage.scanFields(encoded, bodySchema)
 		actual, expected := new(apiv1.TransactionBody), new(apiv1.TransactionBody)
-		if unmarshalVersion1(encoded, bodySchema, actual.ProtoReflect()) == nil && !usage.hasLaterField {
+		if unmarshalVersion1(encoded, bodySchema, actual.ProtoReflect()) == nil && usage.requiredVersion <= 1 {
 			require.NoError(t, expected.UnmarshalVT(encoded))
 			require.True(t, expected.EqualVT(actual))
 		}

@@ -163,7 +163,7 @@ func (w *Workload) damageMessage(message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
 	var usedFields []protoreflect.FieldDescriptor // A later field must not change a seed's history.
 	for index := range fields.Len() {
-		if w.usesRules3Fields || !transaction.IsVersion3Field(fields.Get(index)) {
+		if version := transaction.GetFirstVersion(fields.Get(index)); version < 3 || version == 3 && w.usesRules3Fields {
 			usedFields = append(usedFields, fields.Get(index))
 		}
 	}

@@ -1,0 +1,21 @@
+package state
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// ListEnabledRules returns the names of the flags that version sets.
+func ListEnabledRules(version uint32) (names []string) {
+	for field, value := range reflect.ValueOf(*getRuleSet(version)).Fields() {
+		if value.Kind() == reflect.Bool && value.Bool() {
+			names = append(names, field.Name)
+		}
+	}
+	return names
+}
+
+// DisableRule clears a flag of the rules in force, as a planted bug.
+func (s *State) DisableRule(name string) {
+	*(*bool)(unsafe.Pointer(reflect.ValueOf(s.rules).Elem().FieldByName(name).UnsafeAddr())) = false
+}
