@@ -26,7 +26,7 @@ demo: build
 REAL_TIME_FLAGS ?= -p 3 -parallel 8
 GO_TEST = CGO_ENABLED=1 go test -race -timeout 30m
 REAL_TIME_PACKAGES = $(filter-out %/ledgersim %/layout,$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
-	grep -E '[[ ](net|net/http/httptest|os/exec|[^ ]*/(ledgertest|devnet|internal/relay))[] ]' | cut -d ' ' -f 1))
+	grep -E '[[ ](net|net/http/httptest|os/exec|[^ ]*/(ledgertest|devnet|internal/stream/relay))[] ]' | cut -d ' ' -f 1))
 
 test:
 	@$(GO_TEST) $(filter-out $(REAL_TIME_PACKAGES),$(shell go list ./...))
@@ -34,10 +34,10 @@ test:
 
 # Needs npm and Chromium; CHROMIUM may name the program.
 test-browser:
-	go test ./internal/subscribercore -run WriteRandomVectors -vector-directory "$(CURDIR)/web/subscriber/build/vectors"
+	go test ./internal/stream/subscribercore -run WriteRandomVectors -vector-directory "$(CURDIR)/web/subscriber/build/vectors"
 	cd web/subscriber && npm ci && npm run build && VECTOR_DIRECTORY=build/vectors npm test
-	cd web/subscriber && npx tsc -p ../../internal/dashboard
-	go test -tags browser -count 1 -run Browser ./internal/dashboard ./test/datapath
+	cd web/subscriber && npx tsc -p ../../internal/cli/dashboard
+	go test -tags browser -count 1 -run Browser ./internal/cli/dashboard ./test/datapath
 
 # A count, because a run that ends by time can fail with "context deadline exceeded" and no failing input.
 FUZZ_TIME ?= 2000x

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/inputfile"
-	"github.com/streamjury/streamjury/internal/keyfile"
+	"github.com/streamjury/streamjury/internal/platform/inputfile"
+	"github.com/streamjury/streamjury/internal/platform/keyfile"
 )
 
 // maxGenesisSize holds half a million initial accounts.

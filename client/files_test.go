@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/keyfile"
+	"github.com/streamjury/streamjury/internal/platform/keyfile"
 )
 
 func TestLoadGenesisNamesAnInvalidFile(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
-	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 )
 
 func TestWatchStartsOnALinkWhereItsViewDelaysTheProbe(t *testing.T) {

@@ -38,7 +38,7 @@ sentinels, and 200 jurors for each of five hints or 200 chains of juries.
 
 | honest relay | first audit | present audit |
 |---|---|---|
-| Restarts for 24 s during a partition from a fifth of its publishers | votes in 35 to 37 of 200 | Ejecting votes in up to 130 of 200; see [partition-convicts-honest-relay](bugs/partition-convicts-honest-relay.md) |
+| Restarts for 24 s during a partition from a fifth of its publishers | votes in 35 to 37 of 200 | Ejecting votes in up to 130 of 200; see [partition-convicts-honest-relay](bugs/fixed/partition-convicts-honest-relay.md) |
 | Ten outages of 0.6 s in each epoch, 70 streams | records in 2 of 40 | No auditor reached `ln 50` |
 | Two permitted outages three epochs apart, and a restart between them | records in 24 of 200 | No ejecting vote or record |
 | 1% late at 10 times the reported rates | records in 14 of 200 | No auditor reached `ln 50` |

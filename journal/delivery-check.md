@@ -26,7 +26,7 @@ libraries' is higher in one of two measurements of the same load; neither cause 
 20,000 messages/s, which [failover-stall](failover-stall.md) predicted for the first release, does not occur.
 
 With 5,000 subscriptions, a freeze stalled over 1% of the affected ones for 31 s in all four runs, and in one of four before. That led to
-[freeze-after-burst-stalls](bugs/freeze-after-burst-stalls.md). In five more runs of each, after that fix, the p99 was 1.5 to 2.0 s in all, and over 30 s in three
+[freeze-after-burst-stalls](bugs/fixed/freeze-after-burst-stalls.md). In five more runs of each, after that fix, the p99 was 1.5 to 2.0 s in all, and over 30 s in three
 of the second release. In two of the five, under 1% still stalled for 31 s, which that entry traces to a second cause.
 
 The later fixes were measured at 1a0ae0cf, in three alternating runs of the first command and of the second with `--faults kill`. No message was lost.
@@ -42,7 +42,7 @@ The first two medians are within the earlier range, so these runs cannot show a 
 ## The property test
 `test/datapath/random_history_test.go` draws starts, standbys, replaced publisher and service keys, moves, restarts of relays and issuers, cuts
 and closes. With the second release's code, 3 of the 12 default seeds lose a confirmed message without a gap. It also replaces relays during
-partitions; see [move-during-partition-revives-run](bugs/move-during-partition-revives-run.md).
+partitions; see [move-during-partition-revives-run](bugs/fixed/move-during-partition-revives-run.md).
 
 ## Real processes under load
 Each run had 180 s of random faults, on a new seed and an overloaded machine: killed, paused and cut relays, publishers, subscribers, issuers and
@@ -58,7 +58,7 @@ ledger nodes, standbys, and replaced keys. Each subscriber's record was compared
 | Relays and the issuer of the second release | 123 | 108,859 | No violation |
 
 At cfe2ac4d an independent test ran 11 seeds with 835 faults and 840,717 deliveries to Go and Chromium subscribers, without a violation. Eight of the seeds were new.
-The other three had shown [earlier-run-fills-send-window](bugs/earlier-run-fills-send-window.md). It checked that each absent message lay in a reported gap, but not that each gap was unavoidable.
+The other three had shown [earlier-run-fills-send-window](bugs/fixed/earlier-run-fills-send-window.md). It checked that each absent message lay in a reported gap, but not that each gap was unavoidable.
 
 A one-way partition that drops packets, and leaves a publisher and 12 subscribers with 4 of 20 relays, stalled them for at most 2.8 s. The 48 s in
 [recovery-congestion](recovery-congestion.md) came from the simulator's model, and did not occur on real TCP.

@@ -23,4 +23,4 @@ of a store in turn and requires all the others to be repaired.
 
 ## Limit
 
-A pass used to stop at a record that no peer holds. It now [skips it](bugs/scrub-stops-at-shared-damage.md).
+A pass used to stop at a record that no peer holds. It now [skips it](bugs/fixed/scrub-stops-at-shared-damage.md).

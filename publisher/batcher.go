@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 // streamsPerSigner is about a millisecond of signatures, beside which another goroutine costs little.

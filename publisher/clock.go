@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/view"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 // ledgerTimeout is how long a publisher with cached routes waits for the ledger before it starts without it.

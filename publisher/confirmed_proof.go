@@ -4,9 +4,9 @@ import (
 	"context"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/publishercore"
-	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
 
 // maxProofDials bounds the connections to one relay when many streams stop at once.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 func TestSupersededPublisherShowsAConfirmedBatchThatEveryRelayHasLost(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/view"
+	"github.com/streamjury/streamjury/internal/ledger/view"
 )
 
 // ApplyRoute acts as if the ledger had sent route.

@@ -8,9 +8,9 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/publishercore"
-	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 // reportLastRates corrects, at Close, each rate that the last tick has missed by a factor of 2: it was too low if messages have

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 func TestConsecutivePublishersReportRarelyAndKeepTheRateAfterACrash(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // rateWindow counts a stream's messages over the last epoch length, in one bucket for each report tick.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -76,7 +76,7 @@ func TestPublisherReplacesTheRateOfARestoredBackup(t *testing.T) {
 
 	n.ledger.StopNode(1)
 	n.ledger.WipeNode(1)
-	_, err := node.RestoreBackup(n.ledger.Genesis, n.ledger.GetDirectory(1), durable.LineageOptions{Name: "restored", Backup: &backup})
+	_, err := node.RestoreBackup(n.ledger.Genesis, n.ledger.GetDirectory(1), machinestore.LineageOptions{Name: "restored", Backup: &backup})
 	require.NoError(t, err)
 	n.ledger.StartNode(1)
 	n.ledger.WaitUntil("the rate is 0 after the restore", isIdle)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 	"github.com/streamjury/streamjury/publisher"
 )
 

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/streamjury/streamjury/internal/durable"
+	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 

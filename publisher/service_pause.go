@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/publishercore"
-	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 // maxPauseCount bounds pauseTracker.pauses.

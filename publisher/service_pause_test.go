@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 func TestPauseTrackerSubtractsOnlyLongPauses(t *testing.T) {

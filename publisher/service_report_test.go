@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 func TestServiceOutlastsItsRouteUntilTheOutageExpires(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/publishercore"
-	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/retry"
-	"github.com/streamjury/streamjury/internal/transport"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
 
 // maxWriteSize is the size at which the writer stops collecting frames for one write.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/streamjury/streamjury/internal/durable"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/platform/durable"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 const (

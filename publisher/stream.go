@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/publishercore"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 // stream gives one core its mutex, its timer and its links.

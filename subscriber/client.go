@@ -15,9 +15,9 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/streamjury/streamjury/internal/issuerclient"
-	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // verifierCacheSize bounds the streams for which later subscriptions share the signature checks of earlier ones.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/wire"
-	"github.com/streamjury/streamjury/internal/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 )
 
 func TestKeyThatWasReplacedTwiceVerifiesABranchOnlyIfTheSubscriptionHasHadIt(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 func TestRelayCannotProvokeAnotherTicket(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/relaylink"
-	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/transport"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/relaylink"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // link is the connection that the core has asked for at one relay.

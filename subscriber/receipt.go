@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // maxReceiptAttempts at receiptWindow/maxReceiptAttempts apart end before the issuer stops accepting a receipt.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // statusLogDelay is how long a State must last to be logged.

@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/ticket"
-	"github.com/streamjury/streamjury/internal/wire"
-	"github.com/streamjury/streamjury/internal/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/stream/relay"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 const ticketLifetime = 4 * time.Second

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 )
 
 // signatureBatchSize makes the batch's one pairing check about 3% of its cost.

@@ -18,9 +18,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/report"
 	"github.com/streamjury/streamjury/internal/sim/runner"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // commandVariable makes the test binary act as streamjury-sim. Its value identifies the processes of one test.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/ledger/court"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // pathLogThreshold is low, because an accusation of path faults is no evidence, and a wrong one costs only a jury's

@@ -3,7 +3,7 @@ package audit
 import (
 	"time"
 
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // exchangeMessages is the cost of a request and its reply.

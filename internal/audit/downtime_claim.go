@@ -4,7 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // prepareClaim returns the claim for the path faults of the epoch that ends at end, or nil while none is due. It has the

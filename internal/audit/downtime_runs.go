@@ -7,7 +7,7 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // excusedRunCount is one outage and one restart. An outage recurs no sooner than rules.WindowEpochs - 1 after it ends.

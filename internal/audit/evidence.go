@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // A test starts in each period of half an epoch and lasts rules.WindowEpochs. One of them is always younger than an

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // A publisher that no longer confirms its rate may still publish, so that rate is unknown and not 0. It keeps counting

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 // listCountedStreams returns the target's streams with the rates by which the audit counts loss and allowance. A relay

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // failuresPerEpoch is twice what a proof needs, and leaves few gaps in the estimate of a long outage.

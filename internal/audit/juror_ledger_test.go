@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // runSeatAcrossLedgerOutage steps a juror once a second, except in pause, and returns its ballot with its time. The ledger

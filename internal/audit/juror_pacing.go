@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
 // seatPacing makes a jury seat that has seen a relay fault spend its whole budget before it votes. The policy's rate

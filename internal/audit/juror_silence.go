@@ -6,8 +6,8 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
-	"github.com/streamjury/streamjury/internal/rules"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // watchesPerSeat silence watches must all fail. Each outlasts an honest outage by a quarter of an epoch, in which an honest

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // The policy's windows, rates and penalties suit a jury seat with at least ordinarySampleCount samples, and buy speed with

@@ -1,6 +1,6 @@
 package audit
 
-import "github.com/streamjury/streamjury/internal/rules"
+import "github.com/streamjury/streamjury/internal/protocol/rules"
 
 // A flag is no evidence: it needs only what passes a screening, from one more failed sample. A check is slow enough
 // that one burst of the allowed loss rarely fails that many. journal/peer-checks.md has the ablations.

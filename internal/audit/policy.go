@@ -3,7 +3,7 @@ package audit
 import (
 	"math"
 
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // This file and suspicion.go hold the numbers that were chosen by measurement. journal/audit-policy.md has the

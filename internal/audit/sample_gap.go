@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // declaredGap is the longest run of messages that the sampled relay declared lost. A publisher may have discarded them,

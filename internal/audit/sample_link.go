@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // handshakeRoundTrips is the least length of a handshake: TCP, then TLS or the WebSocket upgrade, then Subscribe.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // outage is a refusal, disconnection, stall, silence or lateness from which the sampled relay has not recovered.

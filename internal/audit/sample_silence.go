@@ -3,7 +3,7 @@ package audit
 import (
 	"time"
 
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // silenceWatch is a subscription that stays open for its whole window, which costs nothing while the relay is silent.

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func acceptDial(_ protocol.RelayID, _ int, head wire.Header) []subscribercore.LinkEvent {

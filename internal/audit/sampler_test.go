@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestLongSampleOfABurstCostsAboutItsReservation(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // journal/sentinel-scores.md has the ablations of these numbers.

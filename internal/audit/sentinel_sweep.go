@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
-	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // sweepShare is the part of the refill that the sweep's samples would cost on slow streams, where the whole refill could not

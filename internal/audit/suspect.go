@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // Publishers and issuers report a rise of a tenth within T/20. The ledger needs up to reportDelay to show it, and the

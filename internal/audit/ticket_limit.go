@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // batchesPerChargedBatch makes a ticket's price the least that its holder's own budget reserves for the sample: it orders

@@ -8,7 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 func (f *fixture) generateKey(name string) string {
@@ -79,5 +79,5 @@ func TestAdminKeyIsReplaced(t *testing.T) {
 	f.mustRun("admin", "replace-key", f.getPath("next.key"), "--admin-key", f.getPath("sponsor.key"))
 	require.Equal(t, strings.ToLower(nextKey), f.queryObject("status")["admin_key"])
 	require.Equal(t, 3, f.run("admin", "activate-rules", "3", "--admin-key", f.getPath("sponsor.key")).exitCode)
-	require.EqualValues(t, 3, f.queryObject("admin", "activate-rules", "3", "--admin-key", f.getPath("next.key"))["rules_version"])
+	require.EqualValues(t, 4, f.queryObject("admin", "activate-rules", "4", "--admin-key", f.getPath("next.key"))["rules_version"])
 }

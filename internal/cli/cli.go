@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/config"
+	"github.com/streamjury/streamjury/internal/cli/config"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )

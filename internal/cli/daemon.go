@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/streamjury/streamjury/internal/monitor"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/monitor"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 const (

@@ -3,7 +3,7 @@ package cli
 import (
 	"fmt"
 
-	"github.com/streamjury/streamjury/internal/dashboard"
+	"github.com/streamjury/streamjury/internal/cli/dashboard"
 )
 
 type dashboardCommand struct {

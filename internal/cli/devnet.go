@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/devnet"
+	"github.com/streamjury/streamjury/internal/cli/devnet"
 )
 
 type devnetCommand struct {

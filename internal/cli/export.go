@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/durable"
-	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/platform/durable"
 )
 
 // publicFileMode is for files that hold no secret.

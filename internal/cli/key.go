@@ -1,6 +1,6 @@
 package cli
 
-import "github.com/streamjury/streamjury/internal/keyfile"
+import "github.com/streamjury/streamjury/internal/platform/keyfile"
 
 type keyCommands struct {
 	Generate keyGenerateCommand `cmd:"" help:"Write a new private key with mode 0600 and print its public key."`

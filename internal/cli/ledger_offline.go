@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/durable"
-	"github.com/streamjury/streamjury/internal/identity"
-	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/node"
-	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 type lostMembersFlag struct {
@@ -28,8 +28,8 @@ func (f dataDirectoryFlag) loadOfflineGenesis(s *session) (*apiv1.Genesis, error
 	return initial, f.checkDataDirectory()
 }
 
-func describeHistory(record output.Record, summary ledgerstore.HistorySummary) output.Record {
-	return record.Add("lineage", ledgerstore.FormatLineage(summary.Lineage)).
+func describeHistory(record output.Record, summary machinestore.HistorySummary) output.Record {
+	return record.Add("lineage", machinestore.FormatLineage(summary.Lineage)).
 		Add("record_count", summary.RecordCount).
 		Add("ledger_time", summary.LedgerTime.Time()).
 		Add("settled_epoch", uint64(summary.SettledEpoch))
@@ -73,11 +73,11 @@ func (c *ledgerInitCommand) Run(s *session) error {
 	if err := node.CreateDirectoryForKeyOwner(c.DataDirectory, c.NodeKey); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
-	summary, err := node.RestoreBackup(initial, c.DataDirectory, ledgerstore.LineageOptions{Name: node.FirstLineageName, NodeKey: nodeKey})
+	summary, err := node.RestoreBackup(initial, c.DataDirectory, machinestore.LineageOptions{Name: node.FirstLineageName, NodeKey: nodeKey})
 	if err != nil {
 		return err
 	}
-	return s.printRecord(output.NewRecord("initialized", c.DataDirectory).Add("lineage", ledgerstore.FormatLineage(summary.Lineage)))
+	return s.printRecord(output.NewRecord("initialized", c.DataDirectory).Add("lineage", machinestore.FormatLineage(summary.Lineage)))
 }
 
 type ledgerRepairCommand struct {
@@ -116,7 +116,7 @@ func (c *ledgerSalvageCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	var summary ledgerstore.HistorySummary
+	var summary machinestore.HistorySummary
 	if err := durable.StreamNewFile(c.Out, publicFileMode, func(file io.Writer) (err error) {
 		summary, err = node.SalvageDirectory(initial, c.DataDirectory, filepath.Dir(c.Out), s.newLogger(), file)
 		return err
@@ -146,19 +146,19 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	var files []ledgerstore.BackupFile
+	var files []machinestore.BackupFile
 	for _, path := range c.Files {
 		file, err := os.Open(path)
 		if err != nil {
 			return usageError{err}
 		}
 		defer file.Close()
-		files = append(files, ledgerstore.BackupFile{Name: path, Content: file})
+		files = append(files, machinestore.BackupFile{Name: path, Content: file})
 	}
 	// A single file is read only once, so it may be a pipe.
-	selection := ledgerstore.BackupSelection{Selected: files[0]}
+	selection := machinestore.BackupSelection{Selected: files[0]}
 	if len(files) > 1 {
-		selection, err = ledgerstore.SelectBackup(initial, nil, files)
+		selection, err = machinestore.SelectBackup(initial, nil, files)
 	}
 	if err != nil {
 		return err
@@ -177,7 +177,7 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 	}
 	path := selection.Selected.Name
 	// Nodes order lineages by their start, so the new one must follow even a lineage that a wrong clock dated.
-	started, err := node.RestoreBackup(initial, c.DataDirectory, ledgerstore.LineageOptions{
+	started, err := node.RestoreBackup(initial, c.DataDirectory, machinestore.LineageOptions{
 		Name: c.Lineage, Now: selection.LastLineageStart + 1, Backup: selection.Selected.Content, LostMemberIDs: c.LostMembers, NodeKey: nodeKey,
 	})
 	if err != nil {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
-	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -142,7 +142,7 @@ func (s *session) areHistoriesDifferent(shorter, longer *nodeAnswer) bool {
 func describeNode(answer *nodeAnswer) output.Record {
 	status, lineage, maxRulesVersion := answer.status, "", uint32(0)
 	if status.GetBeaconReady() || status.GetLineage() != nil {
-		lineage = ledgerstore.FormatLineage(status.Lineage)
+		lineage = machinestore.FormatLineage(status.Lineage)
 	}
 	if status != nil {
 		maxRulesVersion = max(status.MaxRulesVersion, 1)

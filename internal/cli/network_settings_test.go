@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 func listenOnLoopback(t *testing.T) net.Listener {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 )
 
 // dateValue is a month, a day or an instant. For an instant, end equals start.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/cli/streamlist"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/streamlist"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // cachedNameTimeout is how long publish waits for the ledger before it resolves a name as an earlier run did.

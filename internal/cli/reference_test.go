@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/config"
+	"github.com/streamjury/streamjury/internal/cli/config"
 )
 
 var updateReferences = flag.Bool("update", false, "rewrite the generated parts of the references in docs/")

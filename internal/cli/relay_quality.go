@@ -3,8 +3,8 @@ package cli
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/output"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 type relayQualityCommand struct {

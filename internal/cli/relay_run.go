@@ -9,10 +9,10 @@ import (
 	"log/slog"
 	"net/http"
 
-	"github.com/streamjury/streamjury/internal/monitor"
-	"github.com/streamjury/streamjury/internal/output"
-	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/relaynode"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/daemon/relaynode"
+	"github.com/streamjury/streamjury/internal/platform/monitor"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 type globalFlags struct {

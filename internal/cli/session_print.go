@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/cli/output"
 )
 
 func describeAll[Item any](items []Item, describe func(Item) output.Record) []output.Record {

@@ -8,7 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/cli/output"
 )
 
 // query calls a method of the ledger client within the session's timeout.

@@ -4,9 +4,9 @@ import (
 	"crypto/tls"
 	"net"
 
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/keyfile"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/keyfile"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // The settings of this file are shared by several commands.

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/monitor"
-	"github.com/streamjury/streamjury/internal/sponsornode"
+	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
+	"github.com/streamjury/streamjury/internal/platform/monitor"
 )
 
 type sponsorRunCommand struct {

@@ -7,10 +7,10 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/keyescrow"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/keyescrow"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 // storeReplacedSecrets gives serviceKey the payload secrets under which relays may still retain the sponsor's batches.

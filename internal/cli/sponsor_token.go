@@ -3,8 +3,8 @@ package cli
 import (
 	"time"
 
-	"github.com/streamjury/streamjury/internal/issuer"
-	"github.com/streamjury/streamjury/internal/keyfile"
+	"github.com/streamjury/streamjury/internal/platform/keyfile"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 )
 
 type tokenClaimFlags struct {

@@ -6,10 +6,10 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state"
-	"github.com/streamjury/streamjury/internal/output"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 type statusCommand struct{}

@@ -9,8 +9,8 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/cli/streamlist"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/streamlist"
 )
 
 // listNameCandidates returns the stream names that the argument name may select, in order of precedence. Commands create

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/cli/streamlist"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
-	"github.com/streamjury/streamjury/internal/streamlist"
 )
 
 func TestPaddedOrDecomposedNameIsNotFundedTwice(t *testing.T) {

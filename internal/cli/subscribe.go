@@ -14,7 +14,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/streamjury/streamjury/internal/inputfile"
+	"github.com/streamjury/streamjury/internal/platform/inputfile"
 	"github.com/streamjury/streamjury/subscriber"
 )
 

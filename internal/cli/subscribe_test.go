@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/cli"
-	"github.com/streamjury/streamjury/internal/devnet"
+	"github.com/streamjury/streamjury/internal/cli/devnet"
 )
 
 // startDevnet returns the flag that selects its configuration file.

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
-	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
-	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/verifier"
 )
@@ -93,7 +93,7 @@ func (c *verifyCommand) Run(s *session) error {
 	}
 	var lineages []string
 	for _, lineage := range report.Lineages {
-		lineages = append(lineages, fmt.Sprintf("%s from record %d", ledgerstore.FormatLineage(&apiv1.Lineage{Id: lineage.ID, Name: lineage.Name}), lineage.FirstRecordIndex))
+		lineages = append(lineages, fmt.Sprintf("%s from record %d", machinestore.FormatLineage(&apiv1.Lineage{Id: lineage.ID, Name: lineage.Name}), lineage.FirstRecordIndex))
 	}
 	return s.printRecord(output.NewRecord("verified", true).
 		Add("network_name", report.NetworkName).

@@ -2,7 +2,9 @@
 
 Status: open
 
-Found by reading the clock rules. This is the part of [majority-clock-settles-future](majority-clock-settles-future.md) that the wait
+Known issue (Ledger and access): Ledger nodes that all start with clocks ahead settle future epochs †, and the ledger then stops until that time or a restore.
+
+Found by reading the clock rules. This is the part of [majority-clock-settles-future](fixed/majority-clock-settles-future.md) that the wait
 does not cover: the nodes restart together, and every running member's clock is ahead at its start, or a majority's stay ahead for over
 ten minutes. The ledger's time then stays ahead until a restore, or until real time reaches it.
 
@@ -16,7 +18,7 @@ it at a tenth of real time until an operator acts.
 **Test.** `TestClocksThatAllStartAheadMoveNoLedgerTime`, an expected failure.
 
 **Independent check.** By reading; no clock was changed. The argument holds when every host reboots, and no fix from the nodes' disks
-and clocks alone was found for that. It did not cover a rolling restart, which is [fixed](rolling-restart-follows-wrong-clocks.md).
+and clocks alone was found for that. It did not cover a rolling restart, which is [fixed](fixed/rolling-restart-follows-wrong-clocks.md).
 Also, the argument concerns the step, not the time after it. Once a majority's clocks are corrected the nodes know that the ledger is
 ahead (`errSlowClocks`), yet it stays stopped, and the only way out is a backup from before the step, which loses acknowledged
 commands. A recorded offset between the clocks and the ledger's time, under new rules, would let it continue; the settled epochs would

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): A relay within its 1% loses up to a quarter of its pay where few accounts are billed, if that loss falls on only some subscribers of a stream.
+
 **Found by.** The statistical trials; see [receipt-rights](../receipt-rights.md).
 
 **Symptom.** Among 100 relays, half lose 1%. With a twentieth of the accounts billed and the loss on the quietest streams, the
@@ -48,4 +50,4 @@ the six in 60 runs at a twentieth of the scale 1.85% or more. None was within it
 
 **Test.** `TestOpenBugs/allowed-loss-costs-pay` in internal/sim/trials, an expected failure in virtual time, now has the loss on single subscribers. Its former network passes as
 `TestSmallNetworkKeepsItsPromises/allowed_loss_with_few_billed_accounts`, beside `allowed_loss_while_the_load_rises`.
-`TestPositionWithoutBilledSubscriptionsCountsAsServed` and `TestFreeSubscriptionsRaiseNoClaim` are in internal/withholding.
+`TestPositionWithoutBilledSubscriptionsCountsAsServed` and `TestFreeSubscriptionsRaiseNoClaim` are in internal/sponsor/withholding.

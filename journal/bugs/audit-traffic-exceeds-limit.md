@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): Audit traffic exceeds 1% after a deep fall in load, or among billed liars.
+
 **Found by.** The statistical trials; see [audit-budget](../audit-budget.md).
 
 **Symptom.** The load of 100 relays falls to 3% just after five of them start to drop. Audit messages are about 6% of
@@ -23,7 +25,7 @@ budgets.
 
 That still breaks this promise, and gives up the ejections. After this fall 1% of three epochs is about 2,700 messages, which is one
 conviction. As the remaining load approaches 0, the samples that are open at the fall exceed any share, so no rule covers every fall.
-Two other causes are fixed: [long samples](long-samples-empty-the-budget.md), and [failed ones](silent-relays-exhaust-sentinel.md) that overdrew the sentinel's
+Two other causes are fixed: [long samples](fixed/long-samples-empty-the-budget.md), and [failed ones](fixed/silent-relays-exhaust-sentinel.md) that overdrew the sentinel's
 budget at a steady load. Billed liars were not tried again.
 
 **In partitions.** A partition is [a fall in load that nobody reports](partition-keeps-audit-budget.md).

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): Audit traffic exceeds 1% while relays catch up after a partition or an overload: 1.3% in `ledger-faults`, and in one of four runs of `reference`.
+
 **Found by.** The scenario `ledger-faults` on real processes, which exited with 1 at 1.27%. An [earlier run](../single-machine-runs.md) had 0.91%.
 
 **Promise.** Audit messages stay under 1% of the deliveries of any three epochs.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): A relay can recognize a sample that ages as a backup link.
+
 **Found by.** A log of the frames that relays received; see [unlisted-adversaries](../unlisted-adversaries.md#what-a-relay-sees-of-a-sample).
 
 **Symptom.** A subscriber opens a backup link with a head proof from its primary. A sample that ages as a backup link has no primary,

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): Billed accounts that lie can burn all of a relay's pay, up to their limits. †
+
 **Found by.** The statistical trials; see [receipt-rights](../receipt-rights.md).
 
 **Symptom.** Billed liars, 15% as many as the real accounts, subscribe at three honest relays and claim total loss. The

@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** an independent test of the fix of [rate-rise-stops-sentinel-samples](rate-rise-stops-sentinel-samples.md), on real processes.
+Known issue (Droppers): A dropper on a bursty stream with few subscribers raises audit traffic to as much as 5%, and can stay.
+
+**Found by** an independent test of the fix of [rate-rise-stops-sentinel-samples](fixed/rate-rise-stops-sentinel-samples.md), on real processes.
 
 **Promise.** Audit messages stay under 1% of the deliveries of any three epochs, and a relay that drops 10% is ejected within three epochs.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Stalls and wrong reports): A clean publisher restart reports a possible gap while one relay is down. †
+
 **Found by** the history checker, and reproduced by an independent test of clients' histories.
 
 **Symptom.** One of five relays is killed between two `publish` commands that exit with 0. The subscriber prints every line, reports a
@@ -21,5 +23,5 @@ to return delays the report without a bound. See [sequence-numbers](../sequence-
 **Independent check.** The argument holds, by reading. It also needs a standby to get messages confirmed without the ledger and the issuers,
 which could otherwise record its run. Streams must flow during a partition, so that option is closed too.
 
-**Test.** `TestCleanRestartWithOneRelayDownIsNoGap` in internal/publishercore builds both histories, requires equal answers of the reachable
+**Test.** `TestCleanRestartWithOneRelayDownIsNoGap` in internal/stream/publishercore builds both histories, requires equal answers of the reachable
 relays and the report in the second, and has the first as an expected failure.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): On a fast stream, juries acquit a relay that closes each connection after its acknowledgement. It loses its pay, but stays.
+
 **Found by.** An independent test of audits and verdicts, on real processes.
 
 **Promise.** A relay that loses at least 10%, by any cause, is ejected within three epochs.
@@ -11,7 +13,7 @@ The stream had 170 batches/s and the default deadline, and `T` was 20 s. The sen
 Five juries in a row acquitted it, and no juror had a failed sample. A relay that closes before the acknowledgement is ejected in 2.5 epochs.
 
 **Cause.** A sample confirms an outage with a dial half a deadline after a control's frame. The head in that dial's `SubscribeAck` is then hundreds of batches further.
-`ticket.Series.ObserveHeader` counts them against the sample's ticket, which covers 24, although the sample has received none. `runSample` (internal/auditnode/sample.go) then calls `EndEarly`,
+`ticket.Series.ObserveHeader` counts them against the sample's ticket, which covers 24, although the sample has received none. `runSample` (internal/audit/auditnode/sample.go) then calls `EndEarly`,
 which discards the unconfirmed outage. The seat counts only its served samples. The modelled samples of internal/audit have no ticket limit, and so do not show this.
 
 **Tried.** A diagnostic build did not count an acknowledgement against the ticket during an outage. Its first jury ejected the relay, in two of two runs.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): In a small network, several silent relays that close idle connections can outlast three epochs.
+
 **Found by.** A tester's lead, reproduced in virtual time with a patch that makes droppers close each sample's connection after 60 s, as a proxy would.
 
 **Symptom.** 80 relays, 1.1 million deliveries an epoch and `T` = 600 s.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): Colluders that refuse the sentinel keep an unreachable relay from being ejected.
+
 **Found by.** A review that devised adversaries from the documentation; see
 [unlisted-adversaries](../unlisted-adversaries.md).
 

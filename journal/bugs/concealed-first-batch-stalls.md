@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Stalls and wrong reports): A primary relay that conceals a stream from its first batch stalls a subscriber for up to a heartbeat.
+
 **Found by** the first version of the browser subscriber's benchmark, whose p99 was 10.2 s in place of 0.7 s.
 
 **Cause.** A subscription expects a frame within a second only after it has seen a burst. A primary that withholds the burst's start, and answers
@@ -25,5 +27,5 @@ until its primary had shown a burst, and that relay sent its head when a burst b
 subscription has two connections in place of one. Issuers fill 75% of a relay's capacity with primaries, so a full network has room for only a third of those links, and
 the idle links would compete with live backups for it. And when the second relay concealed the stream too, nothing arrived in the test's 60 s, as without the change.
 
-**Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/subscribercore requires the documented bound, and has
+**Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/stream/subscribercore requires the documented bound, and has
 the second as an expected failure.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): A relay that drops in rare periods, or only for some subscriptions, can outlast three epochs.
+
 **Found by.** A review that devised adversaries from the documentation; see
 [unlisted-adversaries](../unlisted-adversaries.md).
 
@@ -28,7 +30,7 @@ of seven epochs, and had no case. It kept all of its pay where no account was bi
 | Give half of the sentinel's samples to the streams that reports and failures name | `stream_selective` 30 of 32, from 25; bursty `on_off` 52 of 192, from 67, because a reported burst is over |
 | Remember an estimated loss for two epochs, and act on a lower one | Bursty `on_off` 76 of 192, from 73 |
 | Search faster while the bucket is over half full | 28 of 96, from 26 |
-| [Bound long samples, and leave more of a small bucket](long-samples-empty-the-budget.md) (kept) | 73 of 192, from 67 |
+| [Bound long samples, and leave more of a small bucket](fixed/long-samples-empty-the-budget.md) (kept) | 73 of 192, from 67 |
 
 **Test.** `TestOpenBugs/confined-loss-escapes-samples` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): A relay that serves every auditor keeps too much pay for a loss that falls on few accounts. †
+
 **Found by.** A review that devised adversaries from the documentation; see
 [unlisted-adversaries](../unlisted-adversaries.md).
 

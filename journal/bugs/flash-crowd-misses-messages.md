@@ -17,7 +17,7 @@ Each row is one run on a busy machine, and none missed a message.
 | build | partition | delivery p99 | p99 stall after a kill |
 |---|---|---|---|
 | Second release | one-way | 71 s | 88 s |
-| With the [fix for one-way partitions](one-way-partition-stalls-minority.md) | one-way | 1.4 s | 52 s |
+| With the [fix for one-way partitions](fixed/one-way-partition-stalls-minority.md) | one-way | 1.4 s | 52 s |
 | The same | two-way | 0.1 s | 1.6 s |
 
 So a long stall needs no large network, only a one-way partition.

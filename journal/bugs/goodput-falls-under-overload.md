@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Stalls and wrong reports): A relay host that is short of CPU delivers less as its load rises.
+
 **Found by** the scenario `overload` with all its processes on one core.
 
 **Symptom.** Past the host's capacity, deliveries a second fell by 15% to 28% in four runs, and stayed level in a fifth. Other work

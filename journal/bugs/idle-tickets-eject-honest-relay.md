@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): Many idle tickets can get a relay ejected whose allowed 1% of loss is all on small streams. † A relay that keeps to 1% on each stream is safe.
+
 **Found by.** A review that devised adversaries from the documentation; see
 [unlisted-adversaries](../unlisted-adversaries.md).
 

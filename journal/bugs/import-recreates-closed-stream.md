@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** an independent test of the fix of [skipped-stream-supersedes-nothing](skipped-stream-supersedes-nothing.md), on real processes behind a proxy that delays transactions.
+Known issue (Stalls and wrong reports): An import recreates a stream that is closed while it runs if its row has a `funding` of 0, and counts it as unchanged.
+
+**Found by** an independent test of the fix of [skipped-stream-supersedes-nothing](fixed/skipped-stream-supersedes-nothing.md), on real processes behind a proxy that delays transactions.
 
 **Symptom.** A row has a `funding` of 0 and names an open stream. `stream close` closes that stream after the import has read the ledger. The import creates a new stream of
 that name with an empty deposit, exits with 0, and counts the row in `unchanged_count`. The streams are those of a closure followed by an import, so only the counts are wrong.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): Jurors earn nothing until somebody has forfeited money.
+
 Found by an independent check of the promises.
 
 **Promise.** Each seat that votes in time earns 2. The only stated exception is the case of a false flag, which pays from its own forfeits.

@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by.** The measurements of [jurors' unspent budgets](jurors-abstain-with-unspent-budget.md).
+Known issue (Droppers): Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream.
+
+**Found by.** The measurements of [jurors' unspent budgets](fixed/jurors-abstain-with-unspent-budget.md).
 
 **Symptom.** Peers flag the dropper and a screening passes within seconds. Then too many seats abstain in one jury after another, and the case
 can expire. `status` does not warn of too little traffic. Each row has 12 relays, one stream and `T` = 20 s.

@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** the reproduction of [view-stalls-on-slow-link](view-stalls-on-slow-link.md) at a lower rate, on real processes.
+Known issue (Stalls and wrong reports): A daemon's large first view does not arrive on a link of 40 kbit/s if epochs last 30 s or less.
+
+**Found by** the reproduction of [view-stalls-on-slow-link](fixed/view-stalls-on-slow-link.md) at a lower rate, on real processes.
 
 **Symptom.** An issuer without a cache had no view of 512 streams, in two parts of 240 kB, after 240 s on a link of 40 kbit/s that drops what it cannot queue for 500 ms.
 With epochs of 600 s that is fixed. With epochs of 10 s or 30 s it remains.

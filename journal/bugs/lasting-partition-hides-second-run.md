@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** the design of the fix for [outdated-route-confirms-second-run](outdated-route-confirms-second-run.md).
+Known issue (Lost messages): If a stream moves during a partition and each side confirms a run, a subscriber gets its gap only after the partition, and none if the old publisher and its relays all crash first, or in a few rarer cases.
+
+**Found by** the design of the fix for [outdated-route-confirms-second-run](fixed/outdated-route-confirms-second-run.md).
 
 **Symptom.** A publisher and a majority of its relays are cut off and miss a move. A standby takes over on the new route, and both get messages
 confirmed. A subscriber of one run reports a gap for the other only once an honest relay of the old majority reaches the new route. One that ends
@@ -25,7 +27,7 @@ So until a packet of X arrives, a message is confirmed that the subscriber neith
 | It resumes with `--after` a message that is later than the hidden run's last frame, or that no relay retains and whose successor is later. That includes a consumer that exits before any relay has shown it the branch | A consumer that first subscribed after that run had ended. A sequence number does not say when it did. |
 
 An independent check could not break the argument for the time of the partition. It found the cases of `--after` and of a
-[closed stream](closure-hides-second-run.md) on real processes.
+[closed stream](fixed/closure-hides-second-run.md) on real processes.
 
 **Fixed cases that the argument does not cover.** The scenarios run in both subscribers.
 
@@ -47,14 +49,14 @@ On real processes the gap was missing before and present after each of these fix
 Two other fixes were rejected on paper. An uncertain run by a publisher that learns of the branch needs no polls, but any relay could then give every subscriber
 a gap by replaying an old proof. Dating a resume by the start of its run repeats the gap at every resume for as long as that run lasts.
 
-**Open cases that it does not cover.** The test is an expected failure in internal/relay.
+**Open cases that it does not cover.** The test is an expected failure in internal/stream/relay.
 
 | Case | Why it remains | Test |
 |---|---|---|
 | 16 later runs are replayed to every relay, and none remembers them, as after a restart | A frame does not show whether its run is an ancestor, so a relay must remember every run or keep every proof. A statement that it has dropped one is unsigned, and would let one liar cause gaps. | `TestReplayOfUnknownRunsDisplacesNoBranch` |
-| A third run continues the hidden one, and a resumed subscription follows it but loses its first batch | Only that batch names the hidden run, so the reported gap begins above it. [A gap from 0 for every resumed consumer](resume-skips-continued-run.md) was rejected. | None; found by reading. |
+| A third run continues the hidden one, and a resumed subscription follows it but loses its first batch | Only that batch names the hidden run, so the reported gap begins above it. [A gap from 0 for every resumed consumer](fixed/resume-skips-continued-run.md) was rejected. | None; found by reading. |
 | The publisher key is replaced more than five times during the partition, or twice before rules 3 | Each further key costs a signature check for every invalid proof, and rules 2 keep only one. | None; the limit is `MaxEarlierKeyCount`. |
 
 Relays and subscribers of the second release neither send nor read the proofs.
 
-**Test.** `TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently` in internal/publishercore is the expected failure for the time of the partition.
+**Test.** `TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently` in internal/stream/publishercore is the expected failure for the time of the partition.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): A late round lets an outage of up to two graces be paid if the relay does not date it, as after a partition.
+
 **Found by.** The history checker's `stopped_time`, in one of four networks.
 
 **Symptom.** A relay was paused for 8.6 s, with a grace of 6 s. All ledger nodes restarted meanwhile, which made one round last 3.7 s. The relay was paid in full.
@@ -11,7 +13,7 @@ leaves only unobserved time out of the grace.
 
 **Rejected options.** Counting the delay would take from a running relay the time in which it reconnects. Calling every late round unobserved would make all pay for it depend on the publishers' reports.
 
-**Fixed for a relay that dates its stop.** Under rules 3 a relay [reports its downtime](lost-keepalives-lengthen-unpaid-time.md). One beyond the grace costs what it would without the late round. That covers the symptom.
+**Fixed for a relay that dates its stop.** Under rules 3 a relay [reports its downtime](fixed/lost-keepalives-lengthen-unpaid-time.md). One beyond the grace costs what it would without the late round. That covers the symptom.
 On real processes, with `T` = 36 s, 60 relays were paused or killed for 9.5 s around a restart or pause of the ledger that lasted under 5 s. Before, 17 had no unpaid time. After, none.
 
 **What remains.** The ledger has no date from a relay that was cut off instead of stopped, that lost its data directory, or that lies. The log is then that of a running relay whose keepalives the

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Ledger and access): A ledger leader that lies can choose among several values of a beacon round. †
+
 **Found by.** A review of the beacon's trust; see [beacon-trust](../beacon-trust.md#not-solved).
 
 **Symptom.** A leader that violates Raft shows two followers different seals of one round, and completes a signature

@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** the design of the fix for [subscription-after-takeover-gets-late-gap](subscription-after-takeover-gets-late-gap.md).
+Known issue (Stalls and wrong reports): A subscription that begins just after a takeover gets a possible gap if a relay missed that takeover.
+
+**Found by** the design of the fix for [subscription-after-takeover-gets-late-gap](fixed/subscription-after-takeover-gets-late-gap.md).
 
 **Promise.** A subscriber that keeps up has no gap while one reachable relay is honest.
 
@@ -22,4 +24,4 @@ An independent check, by reading, upheld the argument for a relay that missed th
 acknowledged. A relay could mark that branch as preceding the standby's run, so that a subscription which started in that run ignores it; that has not been tried. Dropping the branch at once
 would be silent for a subscriber of a third publisher on another route. Nor was it tried to let the standby name the last batch that the claim's answers show, which can give other subscriptions two gaps.
 
-**Test.** `TestBranchBeforeTheStartGivesNoGapDespiteAFastPublisherClock` in internal/subscribercore is an expected failure.
+**Test.** `TestBranchBeforeTheStartGivesNoGapDespiteAFastPublisherClock` in internal/stream/subscribercore is an expected failure.

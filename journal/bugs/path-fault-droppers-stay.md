@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic often outlasts three epochs, below 600 relays or 20 million deliveries an epoch, or when many drop at once.
+
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 
 **Symptom.** Five of 100 relays deliver late for 15% of the time. None was ejected within three epochs, in four seeds.
@@ -17,7 +19,7 @@ samples, so the smallest networks cannot keep both promises. Larger ones could, 
 pays for a whole proof.
 
 **Tried since, without a gain.** Jurors give up to half of their samples to streams that are wholly down, and start at once. That
-only pays for the second proof that [a partition's excuse](partition-convicts-honest-relay.md) needs: `silent-droppers` has 8 of 64
+only pays for the second proof that [a partition's excuse](fixed/partition-convicts-honest-relay.md) needs: `silent-droppers` has 8 of 64
 outcomes, as before. `streamjury status` warns below the size above. That size is measured for one dropper, and is no exact limit, which
 would depend on the number of droppers and on their streams.
 

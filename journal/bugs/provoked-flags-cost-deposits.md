@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): Without a sentinel, relays that fail only their peers cost honest flaggers their deposits. †
+
 **Found by.** A review that devised adversaries from the documentation; see [unlisted-adversaries](../unlisted-adversaries.md).
 
 **Symptom.** In a network of 100 relays without a sentinel, colluders skipped batches for their peers and served their jurors. The flags were

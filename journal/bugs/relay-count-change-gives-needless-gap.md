@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** an independent test of the fix for [missed-shrink-proves-wrong-end](missed-shrink-proves-wrong-end.md).
+Known issue (Stalls and wrong reports): A closure reports a possible gap if, after the last run, the relay count changed by 2 or more, two positions became vacant, or most relays were replaced.
+
+**Found by** an independent test of the fix for [missed-shrink-proves-wrong-end](fixed/missed-shrink-proves-wrong-end.md).
 
 **Promise.** A closure with every relay healthy reports no gap.
 

@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** an independent test of the fix of [reconnections-erase-service](reconnections-erase-service.md), on real processes.
+Known issue (Ledger and access): A publisher with a balance pays fees for its reports after a ledger outage with hundreds of reconnections.
+
+**Found by** an independent test of the fix of [reconnections-erase-service](fixed/reconnections-erase-service.md), on real processes.
 
 **Promise.** Each role has enough free units for honest use (docs/ledger-rules.md).
 
@@ -13,7 +15,7 @@ The relays' pay was correct in longer outages, also where the publisher had no b
 **Cause.** Each stream has its own periods, because its acknowledgements differ by milliseconds from another's. The script makes about 16,000 (estimated), of 23 bytes each, and an
 epoch's free units hold 13,000.
 
-**Attempt.** [Sending each period once](service-reports-exceed-free-fees.md) left fees of 260 in one run.
+**Attempt.** [Sending each period once](fixed/service-reports-exceed-free-fees.md) left fees of 260 in one run.
 
 **Rejected on paper.** Any number of free units is exceeded by a longer outage. Merging periods pays a relay for its downtime. Dropping the shortest, or reporting only the time
 that all streams share, takes an honest relay's pay. So can waiting for the next epoch's units, which a publisher without a balance does.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Stalls and wrong reports): The replacement of a crashed majority of a stream's relays reports a possible gap. †
+
 **Found by** an independent test of the publishers and subscribers.
 
 **Promise.** A subscriber that keeps up has no gap while one reachable relay is honest.
@@ -10,7 +12,7 @@ Status: open
 deliver every message. Each subscriber reports a possible gap, so `subscribe` exits with 1. The second release reports none.
 
 **Cause.** The publisher cannot exclude that a standby has taken over on the three relays, so it starts an uncertain run. That is the stated cost of
-the fix for [move-during-partition-revives-run](move-during-partition-revives-run.md).
+the fix for [move-during-partition-revives-run](fixed/move-during-partition-revives-run.md).
 
 **No fix is possible** that keeps the report of a loss.
 
@@ -23,7 +25,7 @@ The publisher, the other relays, the ledger and the subscribers have the same in
 An independent check, by reading, upheld the argument. A reset connection does not tell the histories apart, because a firewall can send one, and a later report
 would only move the false gap, because the three relays need never return.
 
-**Failed attempt.** Without the uncertain run, only the [exchange of proofs](outdated-route-confirms-second-run.md) would report the standby's run, and it needs one of
-the three to return. With that run removed, seven tests of internal/publishercore failed, among them `TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun`.
+**Failed attempt.** Without the uncertain run, only the [exchange of proofs](fixed/outdated-route-confirms-second-run.md) would report the standby's run, and it needs one of
+the three to return. With that run removed, seven tests of internal/stream/publishercore failed, among them `TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun`.
 
 **Test.** test/reproductions/clients/replaced-majority-gives-gap.sh.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): A restarted relay delivers nothing until its streams have been replayed, up to 8 MiB each, and receipts withhold its pay for that time.
+
 **Found by** an independent test of the promises, under random load and faults.
 
 **Promise.** A restart costs an honest relay at most its pay for that time.
@@ -12,9 +14,9 @@ for 20.9 s. With 100 Mbit/s one of 0.6 s cost 2.6 s. Without the earlier message
 It needs no slow link. On an overloaded host, a relay with six streams of 25 batches a second made no delivery for 6 s after a restart of 1.1 s, while it took 23,000 old batches.
 Receipts withheld 33% of an epoch of 15 s.
 
-**Cause.** A relay without history gets each stream from the publisher oldest first, and live batches wait behind that (`getResumePoint` in internal/publishercore/feed.go). `maxReplayBytes`
+**Cause.** A relay without history gets each stream from the publisher oldest first, and live batches wait behind that (`getResumePoint` in internal/stream/publishercore/feed.go). `maxReplayBytes`
 bounds it to 8 MiB for each stream, but not the sum over a relay's streams. A relay that follows a peer before the publisher has dialed again fetches after sequence 0, which is all that the peer
-retains (`startFollowingLocked` in internal/relay/follower.go). Subscribers read from a backup meanwhile, and their receipts count an outage of the primary.
+retains (`startFollowingLocked` in internal/stream/relay/follower.go). Subscribers read from a backup meanwhile, and their receipts count an outage of the primary.
 
 By reading, a replay that outlasts the excused restart of `T/20 + 5 s` also uses up the relay's one excused outage. That was not run.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Ledger and access): With one ledger host dead, a restart that leaves no majority running blocks the ledger until an operator acts. †
+
 **Found by.** It was a known price of [replica-recovery](../replica-recovery.md#fault-bound-and-its-price). An
 independent test of the ledger on real processes showed that two restarts suffice.
 

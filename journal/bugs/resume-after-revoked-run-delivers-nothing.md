@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** an independent test of the clients. It is what the fix of [resume-after-revoked-run-skips-messages](resume-after-revoked-run-skips-messages.md) leaves.
+Known issue (Lost messages): If most relays miss a replacement of the publisher key, a consumer that resumes after a message of the replaced key gets a gap and nothing else until the next run. The gap comes only with that run if the publisher has stopped.
+
+**Found by** an independent test of the clients. It is what the fix of [resume-after-revoked-run-skips-messages](fixed/resume-after-revoked-run-skips-messages.md) leaves.
 
 **Promise.** A gap is the last resort: messages that the relays retain are delivered. Messages of a replaced key are followed by a `GapError` with `IsRewind`.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): Sixteen shipped scenarios and `make trials` miss some droppers, and exit with 1.
+
 **Found by.** Runs of the shipped scenarios under the strict judges.
 
 **Symptom.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
@@ -20,7 +22,7 @@ whose run ended before their deadline, or whose loss stayed under 10%. No run ej
 | `sparse` | 5 of 24 | 0.71% | Relays whose whole traffic is a few bursts |
 | `small-network` | 16 of 24 | 0.76% | It has too little traffic, on purpose |
 
-Since [silence-without-sentinel-stays](silence-without-sentinel-stays.md) was fixed, `droppers-without-sentinel` misses only its
+Since [silence-without-sentinel-stays](fixed/silence-without-sentinel-stays.md) was fixed, `droppers-without-sentinel` misses only its
 `subscriber_selective` dropper, 26 times of 26. `demo-without-sentinel` misses 6 of 307 droppers of 10%, and 2 of 300 silent relays.
 
 `cartel-abstaining` missed 1 of 16. Honest relays lost pay to [billed liars](billed-liars-burn-honest-pay.md) in `cartel-billed-liars`,
@@ -41,7 +43,7 @@ At 7b5df67c four scenarios and the demo ran once on real processes, and ejected 
 At 6c6c516c, 27 of the 47 experiments ran at full scale with `--seed 20270109`, and ejected no honest relay. [Guarantees](../../docs/guarantees.md) has their figures. In `load-change-mixed` 698 of 900
 droppers had their outcome, and in `nearly-idle-mixed` 757, with none of 36 `burst_only`. The `mixed-*`, `cartel-*` and `unlisted*` experiments, and three without a sentinel, did not run.
 
-The changes for [seats with few samples](jury-cannot-afford-fast-stream.md) and [failed lookups](periodic-failed-lookups-shield-dropper.md) did not improve these
+The changes for [seats with few samples](jury-cannot-afford-fast-stream.md) and [failed lookups](fixed/periodic-failed-lookups-shield-dropper.md) did not improve these
 results. The first rows are experiments of `trials --divisor 10 --runs 2 --complete-runs 2`. The others are scenarios, and count only droppers that lost 10% and
 reached their deadline. No run ejected an honest relay.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): A short silence before maintenance is paid.
+
 Found by reading the withholding rules, and reproduced by an independent test of verdicts and pay.
 
 **How it showed.** A relay sent keepalives but was silent on its data port for 9 s of a 60 s epoch, and then began maintenance. It had served for

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): Slow handshakes, as on a busy host, let a relay that is silent for seconds at a time outlast three epochs. `reference` ejected 9 of 12 droppers in time, in four runs.
+
 **Found by.** The scenario `reference` on real processes.
 
 **Promise.** A relay that drops at least 10% is ejected within three epochs.
@@ -14,7 +16,7 @@ machine slows every handshake. No run ejected an honest relay.
 | a889453 | 1 | 2 of 3 | 0.80% | 0.55 s | 4,325 |
 | 7b5df67c, same machine | 1 | 1 of 3 | 1.32% | 3.8 s | 3,364 |
 | 7bd1f7f3, a machine with no other work | 3 | 8 of 9 | 0.83% to 0.99% | 1.4 to 2.0 s | 3,199 to 3,274 |
-| The same without [the ring of relays](first-burst-costs-pay.md) | 3 | 9 of 9 | 0.83% to 0.88% | 1.0 to 1.2 s | 3,554 to 3,571 |
+| The same without [the ring of relays](fixed/first-burst-costs-pay.md) | 3 | 9 of 9 | 0.83% to 0.88% | 1.0 to 1.2 s | 3,554 to 3,571 |
 
 Two runs of the third row exited with 0, and all of the fourth. The judge of audit traffic has not changed since a889453, nor has that of these droppers. In virtual time, with
 only the scenario's rate changes, the audit is no worse than it was:

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Stalls and wrong reports): One slow reader can hold a stream to its declared rate.
+
 **Found by** a review of the design.
 
 **Symptom.** While one relay asks for backpressure, `Publish` admits only the stream's declared rate, or without one twice its moving average.
@@ -19,4 +21,4 @@ whether on a relay's disk or in the publisher's buffer, only raises the size of 
 **Earlier options.** [relay-backpressure](../relay-backpressure.md) has them: a reader now causes this only near half of
 what the stream can retain, and for a minute of lag. Removing it would turn the delay into lost messages.
 
-**Test.** `TestOneRelaysSlowReaderDelaysNoOtherSubscriber` in internal/publishercore is an expected failure.
+**Test.** `TestOneRelaysSlowReaderDelaysNoOtherSubscriber` in internal/stream/publishercore is an expected failure.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Honest relays): Several sponsors together can exceed a relay's capacity. The refused subscribers' receipts withhold its pay if the ledger's audiences do not show the excess.
+
 **Found by.** A review of [relay admission](../relay-admission.md).
 
 **Symptom.** Two sponsors' issuers admitted 750 subscribers to five relays with a capacity of 100 each. A full relay refuses or displaces the
@@ -45,8 +47,8 @@ at two sponsors let it refuse, without loss of pay, the share of real subscriber
 real connections gives the same reports.
 
 **What remains.** Issuers still admit more than the capacity, and the refused subscribers read from their backups. Nothing is excused for subscribers that the
-ledger does not count: those of [another issuer](other-issuers-subscribers-uncounted.md), of the time before a report, and of a long ledger outage.
+ledger does not count: those of [another issuer](fixed/other-issuers-subscribers-uncounted.md), of the time before a report, and of a long ledger outage.
 If the refused ones are billed more often than the rest, the difference is withheld too.
 
-**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/issuer is an expected failure. `TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse` and
+**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/sponsor/issuer is an expected failure. `TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse` and
 `TestOverloadExcusesNoOtherLoss` in internal/ledger/state cover the pay.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Ledger and access): Tickets outlive a replaced token secret, unless the service key is replaced too.
+
 **Found by** a review of the design.
 
 **Symptom.** After `token_secret` is replaced, a subscriber that a forged token admitted is refused each renewal, but reads on until its reserve

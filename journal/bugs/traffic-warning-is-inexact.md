@@ -2,6 +2,8 @@
 
 Status: open
 
+Known issue (Droppers): The warning of too little traffic misses some networks that cannot eject a dropper in time, and appears in some that have enough.
+
 **Found by.** A review of the promises, and runs in virtual time with one dropper of 10%, a sentinel and `T` = 30 s or 45 s.
 
 **Promise.** `status` warns of too little traffic for exactly the networks that cannot eject a dropper within three epochs.
@@ -38,4 +40,4 @@ dropper of 11%, and count those whose loss reached 10%:
 The rows of a column have the same streams and traffic, so no function of the reported traffic is right for all. The outcome depends on which relays drop and collude.
 
 **Test.** `TestTrafficWarningIsExact` in internal/sim/trials, an expected failure in each direction. `TestMoreRelaysNeedMoreTraffic` in
-internal/figures covers the corrected part.
+internal/ledger/figures covers the corrected part.

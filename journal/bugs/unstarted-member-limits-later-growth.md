@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** a check of the guide's claim, during the fix of [dead-holder-delays-key-generation](dead-holder-delays-key-generation.md). Shown with the beacon's drivers in virtual time, not on real processes.
+Known issue (Ledger and access): An added member that never starts can take the fault tolerance that later members would add.
+
+**Found by** a check of the guide's claim, during the fix of [dead-holder-delays-key-generation](fixed/dead-holder-delays-key-generation.md). Shown with the beacon's drivers in virtual time, not on real processes.
 
 **Promise.** An added member that never starts costs no fault tolerance (docs/ledger-administrator.md).
 

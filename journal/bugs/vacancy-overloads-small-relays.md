@@ -2,7 +2,9 @@
 
 Status: open
 
-**Found by** an independent test of the fix of [full-relays-overfill-small-relay](full-relays-overfill-small-relay.md), on real processes.
+Known issue (Honest relays): While a large relay's position is vacant, its subscribers can overload the small ones, whose pay their receipts then withhold.
+
+**Found by** an independent test of the fix of [full-relays-overfill-small-relay](fixed/full-relays-overfill-small-relay.md), on real processes.
 
 **Promise.** A relay that serves up to its capacity keeps its pay.
 
@@ -17,4 +19,4 @@ A tick counts a lease at its slot's primary, not at the one in its grant, so a r
 
 **Rejected on paper.** Ignoring all receipts against an overloaded relay: a dropper could arrange that with a colluder's maintenance, for all of its streams.
 
-**Test.** `TestVacancyGivesARelayNoMoreClaimantsThanItsCapacity` in internal/issuer is an expected failure.
+**Test.** `TestVacancyGivesARelayNoMoreClaimantsThanItsCapacity` in internal/sponsor/issuer is an expected failure.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // blockPage stops the page's event loop while action runs, as a browser freezes a background tab.

@@ -19,8 +19,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/browsertest"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/testsupport/browsertest"
 )
 
 // startServerCommand runs a program until the test ends, and returns the first submatch of pattern in its output.

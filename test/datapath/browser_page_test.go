@@ -16,10 +16,10 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/browsertest"
-	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
+	"github.com/streamjury/streamjury/internal/testsupport/browsertest"
 )
 
 // browserPage runs the bundle of web/subscriber, which `make test-browser` builds, on an origin of its own.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/issuer"
-	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 	"github.com/streamjury/streamjury/publisher"
 )
 

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/streamjury/streamjury/internal/issuer"
-	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 	"github.com/streamjury/streamjury/subscriber"
 )
 

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
 // frameFilter returns the bytes that a relay sends to a subscriber in place of frame. Connections call it concurrently.

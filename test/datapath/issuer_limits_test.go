@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
-	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 	"github.com/streamjury/streamjury/subscriber"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // unseenClosure closes a stream while its subscribers see nothing of it, and restarts the issuers.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/subscriber"
 )
 

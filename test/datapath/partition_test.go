@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 // partition resets the connections between hosts on different sides. A relay's host is its address. A host without a side,

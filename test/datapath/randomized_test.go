@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/subscriber"
 )
 

@@ -1,10 +1,13 @@
 package docs_test
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -12,57 +15,86 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var statusPattern = regexp.MustCompile(`(?m)^Status: (fixed|open|not reproduced)$`)
+const knownIssuesPreamble = `# Known issues
 
-// findUnlistedBugs requires each file of journal/bugs in the journal's index, and exactly the open ones in the known issues.
-func findUnlistedBugs(t *testing.T, files fs.FS) (problems []string) {
-	readPage := func(name string) string {
-		prose, err := readProse(files, name)
-		require.NoError(t, err)
-		return prose
+Each link gives the cause, what was tried, and a test that runs as an expected failure. For those marked †, an
+independent check upheld an argument that no fix can keep every other promise.
+`
+
+var (
+	updateKnownIssues = flag.Bool("update", false, "rewrite docs/known-issues.md")
+
+	statusPattern     = regexp.MustCompile(`(?m)^Status: (fixed|open|not reproduced)$`)
+	knownIssuePattern = regexp.MustCompile(`(?m)^Known issue \((.+?)\): (.+)$`)
+	// issueGroups lists the worst first.
+	issueGroups = []string{"Lost messages", "Honest relays", "Droppers", "Ledger and access", "Stalls and wrong reports"}
+)
+
+// readKnownIssue returns the group and text of an open bug, and empty strings for any other.
+func readKnownIssue(files fs.FS, page string) (group, text string, err error) {
+	content, err := fs.ReadFile(files, page)
+	if err != nil {
+		return "", "", err
 	}
-	index := readPage("journal/README.md")
-	_, knownIssues, _ := strings.Cut(readPage("README.md"), "\n## Known issues\n")
-	knownIssues, _, _ = strings.Cut(knownIssues, "\n## ")
-	pages, err := fs.Glob(files, "journal/bugs/*.md")
+	status, issue := statusPattern.FindSubmatch(content), knownIssuePattern.FindSubmatch(content)
+	switch {
+	case status == nil:
+		return "", "", fmt.Errorf("%s has no line that matches %s", page, statusPattern)
+	case (string(status[1]) == "fixed") != (path.Dir(page) == "journal/bugs/fixed"):
+		return "", "", fmt.Errorf("%s has the status %q; expected exactly the fixed bugs in journal/bugs/fixed", page, status[1])
+	case (string(status[1]) == "open") != (issue != nil):
+		return "", "", fmt.Errorf("%s has the status %q; expected a line that matches %s in exactly the open bugs", page, status[1], knownIssuePattern)
+	case issue == nil:
+		return "", "", nil
+	case !slices.Contains(issueGroups, string(issue[1])):
+		return "", "", fmt.Errorf("%s has the group %q, expected one of %q", page, issue[1], issueGroups)
+	}
+	return string(issue[1]), string(issue[2]), nil
+}
+
+// renderKnownIssues returns docs/known-issues.md for the files of journal/bugs.
+func renderKnownIssues(files fs.FS) (string, error) {
+	linesByGroup := map[string][]string{}
+	err := fs.WalkDir(files, "journal/bugs", func(page string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		group, text, err := readKnownIssue(files, page)
+		linesByGroup[group] = append(linesByGroup[group], fmt.Sprintf("- %s [Details](../%s)\n", text, page))
+		return err
+	})
+	rendered := knownIssuesPreamble
+	for _, group := range issueGroups {
+		if lines := linesByGroup[group]; lines != nil {
+			rendered += "\n## " + group + "\n\n" + strings.Join(lines, "")
+		}
+	}
+	return rendered, err
+}
+
+func TestKnownIssuesListEveryOpenBug(t *testing.T) {
+	expected, err := renderKnownIssues(repository)
 	require.NoError(t, err)
-	require.NotEmpty(t, pages)
-	for _, page := range pages {
-		if !strings.Contains(index, "(bugs/"+path.Base(page)+")") {
-			problems = append(problems, "journal/README.md does not link to "+page)
-		}
-		status := statusPattern.FindStringSubmatch(readPage(page))
-		if status == nil {
-			problems = append(problems, fmt.Sprintf("%s has no line that matches %s", page, statusPattern))
-		} else if isListed := strings.Contains(knownIssues, "("+page+")"); isListed != (status[1] == "open") {
-			problems = append(problems, fmt.Sprintf("%s has the status %q; linked from the known issues of README.md: %t", page, status[1], isListed))
-		}
+	if *updateKnownIssues {
+		require.NoError(t, os.WriteFile("../../docs/known-issues.md", []byte(expected), 0o644))
 	}
-	return problems
+	actual, err := fs.ReadFile(repository, "docs/known-issues.md")
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual), "run: go test ./test/docs -update")
 }
 
-func TestEveryBugIsListed(t *testing.T) {
-	require.Empty(t, findUnlistedBugs(t, repository))
-}
-
-func TestUnlistedBugsAreFound(t *testing.T) {
-	const indexLink, issueLink = "[a](bugs/a.md)", "[a](journal/bugs/a.md)"
-	for _, test := range []struct {
-		status, index, knownIssues string
-		expectedCount              int
-	}{
-		{"open", indexLink, issueLink, 0},
-		{"fixed", indexLink, "\n## Other\n" + issueLink, 0},
-		{"open", indexLink, "", 1},
-		{"fixed", indexLink, issueLink, 1},
-		{"fixed", "", "", 1},
-		{"unknown", indexLink, "", 1},
+func TestInconsistentBugFilesAreFound(t *testing.T) {
+	const issue = "Known issue (Droppers): It stays.\n"
+	for _, test := range []struct{ page, content, expected string }{
+		{"a.md", "Status: open\n" + issue, "## Droppers\n\n- It stays. [Details](../journal/bugs/a.md)"},
+		{"a.md", "Status: open\n", "exactly the open bugs"},
+		{"fixed/a.md", "Status: fixed\n" + issue, "exactly the open bugs"},
+		{"a.md", "Status: fixed\n", "exactly the fixed bugs"},
+		{"fixed/a.md", "Status: open\n" + issue, "exactly the fixed bugs"},
+		{"a.md", "Status: open\nKnown issue (Other): It stays.\n", `has the group "Other"`},
+		{"a.md", "Status: unknown\n", "has no line"},
 	} {
-		files := fstest.MapFS{
-			"README.md":         {Data: []byte("# Title\n## Known issues\n" + test.knownIssues)},
-			"journal/README.md": {Data: []byte(test.index)},
-			"journal/bugs/a.md": {Data: []byte("# Title\nStatus: " + test.status + "\n")},
-		}
-		require.Len(t, findUnlistedBugs(t, files), test.expectedCount, "%+v", test)
+		rendered, err := renderKnownIssues(fstest.MapFS{"journal/bugs/" + test.page: {Data: []byte(test.content)}})
+		require.Contains(t, fmt.Sprint(rendered, err), test.expected)
 	}
 }

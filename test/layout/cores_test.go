@@ -45,7 +45,7 @@ func TestAmbientAccessIsFound(t *testing.T) {
 
 func TestCoresAndTheirDependenciesAreDeterministic(t *testing.T) {
 	var packages []string
-	for _, core := range []string{"audit", "subscribercore", "publishercore", "ledger/machine", "ledger/replica/consensus"} {
+	for _, core := range []string{"audit", "stream/subscribercore", "stream/publishercore", "ledger/machine", "ledger/replica/consensus"} {
 		packages = append(append(packages, module+"internal/"+core), listPackages(t, "Deps", "internal/"+core)...)
 	}
 	slices.Sort(packages)
@@ -61,6 +61,6 @@ func TestCoresAndTheirDependenciesAreDeterministic(t *testing.T) {
 	}
 	// These generate secrets and request IDs for drivers.
 	require.Equal(t, map[string][]string{
-		"internal/identity/key.go": {"rand.Read"}, "internal/ledger/transaction/transaction.go": {"rand.Read"},
+		"internal/protocol/identity/key.go": {"rand.Read"}, "internal/protocol/transaction/transaction.go": {"rand.Read"},
 	}, uses)
 }

@@ -41,7 +41,7 @@ func TestHistoryChecksShareOnlyTheSchemasWithTheProduct(t *testing.T) {
 
 func TestPublicPackagesLeaveOutHeavyDependencies(t *testing.T) {
 	for path, forbidden := range map[string]*regexp.Regexp{
-		"subscriber": regexp.MustCompile(`ledger/court|internal/beacon|bls12|pebble`),
+		"subscriber": regexp.MustCompile(`ledger/court|internal/ledger/beacon|bls12|pebble`),
 		"verifier":   regexp.MustCompile(`pebble|raft`),
 	} {
 		require.NotEmpty(t, findDependencies(t, "cmd/streamjury", forbidden))

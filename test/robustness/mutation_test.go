@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/overlaytest"
+	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
 var mutationsFlag = flag.Bool("mutations", false, "build streamjury with each planted bug, and require the history checker to catch it")
@@ -94,7 +94,7 @@ var mutations = []struct {
 		episodeNames: "outage", expectedCheck: "delivery",
 	},
 	{
-		name: "a token admits to every stream", path: "../issuer/access.go",
+		name: "a token admits to every stream", path: "../sponsor/issuer/access.go",
 		original: "if !isAllowed {", replacement: "if !isAllowed && false {",
 		episodeNames: "outage", expectedCheck: "access",
 	},

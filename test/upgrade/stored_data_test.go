@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/overlaytest"
+	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
 // buildWithClockOffset builds this checkout with a time.Now that adds offsetSeconds. A ledger settles every epoch that

@@ -23,8 +23,8 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/overlaytest"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
+	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
 const (

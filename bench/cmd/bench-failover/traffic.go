@@ -14,7 +14,7 @@ import (
 
 	"github.com/streamjury/streamjury/bench/internal/network"
 	"github.com/streamjury/streamjury/bench/internal/relaybench"
-	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )

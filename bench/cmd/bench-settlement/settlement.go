@@ -13,9 +13,9 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/retry"
-	"github.com/streamjury/streamjury/internal/view"
+	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // faultLead puts the fault just before the leader would seal the epoch's last round.

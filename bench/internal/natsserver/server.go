@@ -13,9 +13,9 @@ import (
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
 	"github.com/streamjury/streamjury/bench/internal/network"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
-	"github.com/streamjury/streamjury/internal/transport"
 )
 
 // configuration is core NATS with its defaults, which already coalesce writes. It has no JetStream, accounts or

@@ -6,8 +6,8 @@ import (
 	"net"
 	"syscall"
 
-	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
 const (

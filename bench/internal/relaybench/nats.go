@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/bench/internal/natsserver"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
-	"github.com/streamjury/streamjury/internal/transport"
 )
 
 type natsBroker struct{ server *natsserver.Server }

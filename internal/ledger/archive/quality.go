@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 )
 
 // ListRelayQuality answers request for a network whose highest relay ID is relayCount. A page of one relay covers at

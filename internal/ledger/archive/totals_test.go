@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 func TestTotalsKeepTheirCarryThroughEncodingAndReversal(t *testing.T) {

@@ -3,7 +3,7 @@ package court
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // Colluders hold over a third of about one jury in a hundred. Its majority then only obtains a second jury, and two juries

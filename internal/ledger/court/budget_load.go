@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // This file decides which of the reported deliveries pay for audit messages, for the panels and for every auditor.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // ExceedsExcuse reports whether a juror's samples, with the downtime that earlier juries proved, eject the accused of

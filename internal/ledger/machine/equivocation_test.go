@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/beacon"
-	"github.com/streamjury/streamjury/internal/beacon/beacontest"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/beacon/beacontest"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Leader 1 shows members 2 and 3 a seal of the same round with different times. Each run is one of those two logs.

@@ -3,7 +3,7 @@ package machine
 import (
 	"slices"
 
-	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 )
 
 // advanceRotation runs after each recorded entry. It starts the session that scheduled rules need, and activates a key

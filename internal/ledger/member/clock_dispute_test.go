@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
-	"github.com/streamjury/streamjury/internal/beacon/beacontest"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/beacon/beacontest"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // newLeader returns member 1 of a ledger that has a beacon key, and whose time is machinetest.StartTime.

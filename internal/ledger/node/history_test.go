@@ -18,12 +18,12 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/verifier"
 )
 
@@ -94,7 +94,7 @@ func (l *administeredLedger) salvageNode(id protocol.ReplicaID) []byte {
 // restoreBackup empties the directories of ids, restores on the first and starts them.
 func (l *administeredLedger) restoreBackup(backup []byte, lostIDs []protocol.ReplicaID, ids ...protocol.ReplicaID) {
 	forEachNode(l.WipeNode, ids...)
-	_, err := node.RestoreBackup(l.Genesis, l.GetDirectory(ids[0]), durable.LineageOptions{Name: "second", Backup: bytes.NewReader(backup), LostMemberIDs: lostIDs})
+	_, err := node.RestoreBackup(l.Genesis, l.GetDirectory(ids[0]), machinestore.LineageOptions{Name: "second", Backup: bytes.NewReader(backup), LostMemberIDs: lostIDs})
 	require.NoError(l.t, err)
 	forEachNode(l.StartNode, ids...)
 }
@@ -225,12 +225,12 @@ func TestRestoreKeepsTheIntactHistoryOrRefusesTheSalvagesOfAFork(t *testing.T) {
 		require.NoError(t, os.Remove(getMarkerPath(id)))
 		backups[id] = l.salvageNode(id)
 	}
-	selectBackup := func(ids ...protocol.ReplicaID) (durable.BackupSelection, error) {
-		var files []durable.BackupFile
+	selectBackup := func(ids ...protocol.ReplicaID) (machinestore.BackupSelection, error) {
+		var files []machinestore.BackupFile
 		for _, id := range ids {
-			files = append(files, durable.BackupFile{Name: fmt.Sprint(id), Content: bytes.NewReader(backups[id])})
+			files = append(files, machinestore.BackupFile{Name: fmt.Sprint(id), Content: bytes.NewReader(backups[id])})
 		}
-		return durable.SelectBackup(l.Genesis, nil, files)
+		return machinestore.SelectBackup(l.Genesis, nil, files)
 	}
 	for _, ids := range [][]protocol.ReplicaID{{1, 2, 3, 4, 5, 6, 7}, {7, 6, 5, 4, 3, 2, 1}, {1, 4, 5, 6, 7}, {1, 2, 3, 4}} {
 		_, err := selectBackup(ids...)

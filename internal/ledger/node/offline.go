@@ -21,7 +21,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	replicastorage "github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -31,7 +31,7 @@ const FirstLineageName = "genesis"
 
 // StartedLineage is the result of InitializeHistory and RestoreBackup.
 type StartedLineage struct {
-	durable.HistorySummary
+	machinestore.HistorySummary
 	// VoterIDs are the members that must all run before the ledger serves.
 	VoterIDs []protocol.ReplicaID
 }
@@ -39,12 +39,12 @@ type StartedLineage struct {
 // InitializeHistory starts a new network's history in the empty or missing dataDirectory of one genesis member. The
 // other members start on empty directories.
 func InitializeHistory(initial *apiv1.Genesis, dataDirectory string) (StartedLineage, error) {
-	return RestoreBackup(initial, dataDirectory, durable.LineageOptions{Name: FirstLineageName})
+	return RestoreBackup(initial, dataDirectory, machinestore.LineageOptions{Name: FirstLineageName})
 }
 
 // RestoreBackup is InitializeHistory for the lineage of options. It draws options.ID, and raises options.Now to the
 // current time.
-func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options durable.LineageOptions) (started StartedLineage, _ error) {
+func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options machinestore.LineageOptions) (started StartedLineage, _ error) {
 	options.ID, options.Now = rand.Uint64()|1, max(options.Now, protocol.NewTimestamp(time.Now()))
 	lock, err := lockDirectory(vfs.Default, dataDirectory)
 	if err != nil {
@@ -60,7 +60,7 @@ func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options durable
 			return started, fmt.Errorf("data directory %s holds %q, expected it to be empty", dataDirectory, name)
 		}
 	}
-	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) (err error) {
+	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, func(ledger *machinestore.Machine, log *replicastorage.Store) (err error) {
 		started.VoterIDs, err = ledger.StartLineage(log, options)
 		return err
 	})
@@ -76,7 +76,7 @@ func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options durable
 // copy, and on a full or read-only disk, so the work is done on a temporary copy in scratchDirectory.
 func SalvageDirectory(
 	initial *apiv1.Genesis, dataDirectory, scratchDirectory string, logger *slog.Logger, backup io.Writer,
-) (summary durable.HistorySummary, err error) {
+) (summary machinestore.HistorySummary, err error) {
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return summary, err
 	}
@@ -97,7 +97,7 @@ func SalvageDirectory(
 			return summary, err
 		}
 	}
-	return useStoppedNode(initial, copyDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
+	return useStoppedNode(initial, copyDirectory, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
 		if expected, holdsRecords, err := readSnapshotTree(initial, log, logger); err != nil {
 			logger.Warn("only the history's records can be salvaged, without later entries of the log", "cause", err)
 		} else if holdsRecords {
@@ -134,21 +134,21 @@ func checkDataDirectory(dataDirectory string) error {
 	return replicastorage.CheckNotForked(vfs.Default, replicaDirectory)
 }
 
-type offlineAction func(*durable.Machine, *replicastorage.Store) error
+type offlineAction func(*machinestore.Machine, *replicastorage.Store) error
 
 // useStoppedNode runs action on the files of dataDirectory, which the caller has locked.
-func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offlineAction) (_ durable.HistorySummary, err error) {
-	ledger, err := durable.Open(durable.Config{Genesis: initial, Directory: vfs.Default.PathJoin(dataDirectory, historyDirectoryName)})
+func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offlineAction) (_ machinestore.HistorySummary, err error) {
+	ledger, err := machinestore.Open(machinestore.Config{Genesis: initial, Directory: vfs.Default.PathJoin(dataDirectory, historyDirectoryName)})
 	if err != nil {
-		return durable.HistorySummary{}, err
+		return machinestore.HistorySummary{}, err
 	}
 	defer func() { err = errors.Join(err, ledger.Close()) }()
 	log, err := replicastorage.Open(vfs.Default, vfs.Default.PathJoin(dataDirectory, replicaDirectoryName), genesis.GetNetworkID(initial))
 	if err != nil {
-		return durable.HistorySummary{}, err
+		return machinestore.HistorySummary{}, err
 	}
 	err = errors.Join(action(ledger, log), log.Close())
-	return durable.SummarizeHistory(ledger.GetMachine()), err
+	return machinestore.SummarizeHistory(ledger.GetMachine()), err
 }
 
 // RepairSource is a file of known size, such as an *io.SectionReader.
@@ -168,7 +168,7 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		return 0, err
 	}
 	defer lock.Close()
-	_, err = useStoppedNode(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
+	_, err = useStoppedNode(initial, dataDirectory, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
 		expected, holdsRecords, err := readSnapshotTree(initial, log, logger)
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)

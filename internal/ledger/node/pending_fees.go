@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // unpaidHoldTime limits a signer without money to one entry in that time. Only applying a vote, a flag or a join shows

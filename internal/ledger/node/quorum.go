@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"math"
 	"sync"
 
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // quotaLimits divide one resource of a node. A caller that proves a key takes from that key's reserve first, so

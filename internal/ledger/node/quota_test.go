@@ -16,12 +16,12 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/sponsornode"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/publisher"
 )
 

@@ -15,12 +15,12 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/view"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 func shortenSnapshotInterval(_ protocol.ReplicaID, config *node.Config) {
@@ -180,7 +180,7 @@ func TestBackupRestoresALedgerThatLostEveryDisk(t *testing.T) {
 		n.StopNode(id)
 	}
 	restore := func(content []byte) error {
-		_, err := node.RestoreBackup(n.Genesis, n.GetDirectory(1), durable.LineageOptions{Name: "restored", Backup: bytes.NewReader(content)})
+		_, err := node.RestoreBackup(n.Genesis, n.GetDirectory(1), machinestore.LineageOptions{Name: "restored", Backup: bytes.NewReader(content)})
 		return err
 	}
 	require.ErrorContains(t, restore(backup.Bytes()), "expected it to be empty")

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // chunkBytes is the size of a FileChunk. Both ends time out on whole chunks, so one is no larger than an HTTP/2 frame.

@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // signerClass selects the rate limit of a key's transactions, and the key's reserve of each quota.

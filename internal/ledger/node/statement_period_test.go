@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 func TestStatementPeriodHoldsItsMovementsAfterAGenesisFromTheFuture(t *testing.T) {

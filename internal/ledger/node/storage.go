@@ -10,7 +10,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 )
 
 // The entries of a data directory.
@@ -24,7 +24,7 @@ const (
 // storage is the open data directory, apart from the replica's own files.
 type storage struct {
 	lock    io.Closer
-	machine *durable.Machine
+	machine *machinestore.Machine
 	archive *archive.Archive
 }
 
@@ -38,7 +38,7 @@ func openStorage(config *Config) (_ *storage, err error) {
 	if opened.lock, err = lockDirectory(config.FS, config.DataDirectory); err != nil {
 		return nil, err
 	}
-	opened.machine, err = durable.Open(durable.Config{
+	opened.machine, err = machinestore.Open(machinestore.Config{
 		Genesis: config.Genesis, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, historyDirectoryName),
 	})
 	if err != nil {

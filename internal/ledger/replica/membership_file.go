@@ -5,9 +5,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/durable"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
+	"github.com/streamjury/streamjury/internal/platform/durable"
 )
 
 // membershipRetryInterval is the time between attempts to write a membership file.

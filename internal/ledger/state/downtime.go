@@ -6,7 +6,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // maxUnpaidPeriods bounds RelayCourtState.unpaid_periods. Beyond it the oldest two merge, in the relay's favor.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // Evidence of service during and just after a ledger outage may arrive after the position, or its price, has ended.

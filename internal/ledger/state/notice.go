@@ -2,8 +2,8 @@ package state
 
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMaintenance) error {

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // Each sponsor admits subscribers up to its own share of a relay's capacity, so several together can exceed it. The relay

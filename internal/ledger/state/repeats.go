@@ -4,7 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // applyRepeat answers a copy of the remembered request first. A copy that expires later than the ledger remembers the

@@ -10,9 +10,9 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // ReadSnapshot restores what WriteSnapshot wrote and checks its invariants. It reads nothing past the snapshot's

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // retirePreviousKeys runs at the activation of rules 3. Rules 2 kept only the last replaced key.

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/text/unicode/rangetable"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // nameUnicodeVersion limits sponsor names to characters whose normalization and case folding Unicode keeps stable, so

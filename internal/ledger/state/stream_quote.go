@@ -2,7 +2,7 @@ package state
 
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // QuoteStreams makes those checks of CreateStreams that depend on state which no record shows, and changes nothing. Its

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // maxPositionDeliveries caps one position's deliveries per epoch, so that the sum over MaxStreamCount streams of

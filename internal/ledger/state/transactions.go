@@ -4,8 +4,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // MaxBatchSize bounds the streams that one transaction creates or reports on, and with it the time to apply one.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // A gap between two seals that is longer than the presence grace is unobserved: the ledger was down, or was restored

@@ -13,16 +13,16 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 )
 
 // openOffline opens a stopped node's files as the administrator's commands do.
-func (w *world) openOffline(files vfs.FS) (*durable.Machine, *storage.Store) {
+func (w *world) openOffline(files vfs.FS) (*machinestore.Machine, *storage.Store) {
 	store, err := storage.Open(files, replicaDirectory, w.networkID)
 	w.requireNoError(err)
-	ledger, err := durable.Open(durable.Config{Genesis: w.genesis, Directory: historyDirectory, FS: files, Curve: w.curve})
+	ledger, err := machinestore.Open(machinestore.Config{Genesis: w.genesis, Directory: historyDirectory, FS: files, Curve: w.curve})
 	w.requireNoError(err)
 	return ledger, store
 }
@@ -33,7 +33,7 @@ func (w *world) startLineage(backup io.Reader) *node {
 	firstDisk := newDisk(w)
 	ledger, store := w.openOffline(firstDisk.files)
 	lineageID := w.random.Uint64() | 1
-	voterIDs, err := ledger.StartLineage(store, durable.LineageOptions{ID: lineageID, Name: "simulated", Now: w.getTrueTime(), Backup: backup})
+	voterIDs, err := ledger.StartLineage(store, machinestore.LineageOptions{ID: lineageID, Name: "simulated", Now: w.getTrueTime(), Backup: backup})
 	w.requireNoError(errors.Join(err, store.Close()))
 
 	w.model = newModel(w, lineageID)
@@ -99,7 +99,7 @@ func (f *faultInjector) restoreLedger() {
 
 // salvageNewest returns the most up-to-date backup of the synced part of images, or nil if one of them gives none.
 func (w *world) salvageNewest(images []*vfs.MemFS) io.Reader {
-	var files []durable.BackupFile
+	var files []machinestore.BackupFile
 	for index, image := range images {
 		ledger, store := w.openOffline(image.CrashClone(vfs.CrashCloneCfg{}))
 		backup := new(bytes.Buffer)
@@ -108,9 +108,9 @@ func (w *world) salvageNewest(images []*vfs.MemFS) io.Reader {
 		} else {
 			w.requireNoError(err)
 		}
-		files = append(files, durable.BackupFile{Name: fmt.Sprint("image ", index), Content: bytes.NewReader(backup.Bytes())})
+		files = append(files, machinestore.BackupFile{Name: fmt.Sprint("image ", index), Content: bytes.NewReader(backup.Bytes())})
 	}
-	selection, err := durable.SelectBackup(w.genesis, w.curve, files)
+	selection, err := machinestore.SelectBackup(w.genesis, w.curve, files)
 	w.requireNoError(err)
 	return selection.Selected.Content
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 )
 
 // maxLedgerTimeLead is the clock skew plus the lead that the leader's clock may have over the majority's.

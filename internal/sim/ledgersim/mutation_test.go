@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/overlaytest"
+	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
 var mutationsFlag = flag.Bool("mutations", false, "build the simulation with each planted bug, and require a seed to catch it")
@@ -84,7 +84,7 @@ var mutations = []mutation{
 		"return c.hardState.Term == 0 }", "return true }", "lineage",
 	},
 	{
-		"salvage trusts the stored commit index", "machine/durable/salvage.go",
+		"salvage trusts the stored commit index", "machinestore/salvage.go",
 		"ReplayLog(stored, math.MaxUint64)", "ReplayLog(stored, min(math.MaxUint64, stored.HardState.Commit))", "restore",
 	},
 	{

@@ -9,11 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
@@ -21,6 +20,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // node is one machine: what outlasts a restart.
@@ -112,7 +112,7 @@ func (p *process) open() (err error) {
 	if p.store, err = storage.Open(files, replicaDirectory, w.networkID); err != nil {
 		return err
 	}
-	if p.machine, err = durable.Open(durable.Config{Genesis: w.genesis, Directory: historyDirectory, FS: files, Curve: w.curve}); err != nil {
+	if p.machine, err = machinestore.Open(machinestore.Config{Genesis: w.genesis, Directory: historyDirectory, FS: files, Curve: w.curve}); err != nil {
 		return err
 	}
 	var stored consensus.StoredState
@@ -130,13 +130,13 @@ func (p *process) open() (err error) {
 		MaxRulesVersion: n.maxRulesVersion, GetRootHash: p.machine.GetHistory().GetRootHash,
 	})
 	config := consensus.Config{
-		ID: n.id, GenesisMembers: durable.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: n.maxRulesVersion,
+		ID: n.id, GenesisMembers: machinestore.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: n.maxRulesVersion,
 		RecordedMembership:    n.recordedMembership,
 		SnapshotIntervalBytes: drawOne(w.scheduler, 32<<10, 128<<10, 1<<20), Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 	}
 	if w.faults.foundersNeedMemberList || w.faults.membershipChangeCount > 1 && !n.isFounder() {
 		// The genesis members may all be unreachable by now, so the operator lists the current ones.
-		config.SeedMembers = durable.ConvertMembers(beacon.ListParticipants(w.model.reference.GetBeaconState()))
+		config.SeedMembers = machinestore.ConvertMembers(beacon.ListParticipants(w.model.reference.GetBeaconState()))
 	}
 	p.core, err = consensus.New(config, stored)
 	return err

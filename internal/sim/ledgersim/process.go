@@ -7,7 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
@@ -22,7 +22,7 @@ type process struct {
 	node     *node
 	disk     *disk
 	store    *storage.Store
-	machine  *durable.Machine
+	machine  *machinestore.Machine
 	applier  *replica.Applier
 	core     *consensus.Core
 	driver   *member.Core
@@ -257,7 +257,7 @@ func (p *process) handleError(err error) {
 
 // checkedMachine shows every applied entry to the model.
 type checkedMachine struct {
-	*durable.Machine
+	*machinestore.Machine
 	process *process
 }
 

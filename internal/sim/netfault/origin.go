@@ -10,7 +10,7 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 // Origin is the kind of client behind a connection. The simulator encodes it in the source port, which stands in

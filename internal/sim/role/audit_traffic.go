@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
-	"github.com/streamjury/streamjury/internal/transport"
 )
 
 // No daemon's own count of its audit traffic is used. Frames are counted at the relays' sockets, calls at the sponsor's

@@ -15,16 +15,16 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
-	"github.com/streamjury/streamjury/internal/view"
-	"github.com/streamjury/streamjury/internal/wire"
-	"github.com/streamjury/streamjury/internal/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
 // interceptSubscription connects a client with origin to a relay that is its primary and follows table from the start.

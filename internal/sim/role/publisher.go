@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"

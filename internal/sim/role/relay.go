@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/relaynode"
+	"github.com/streamjury/streamjury/internal/daemon/relaynode"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/plan"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
 func runRelay(ctx context.Context, env *environment) error {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"net"
 
-	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
-	"github.com/streamjury/streamjury/internal/sponsornode"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 )
 
 func runSponsor(ctx context.Context, env *environment) (err error) {

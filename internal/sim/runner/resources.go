@@ -1,9 +1,9 @@
 package runner
 
 import (
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
-	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // Unit costs, fitted to runs of 120 to 600 relays (journal/real-machine-runs.md).

@@ -16,7 +16,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/devnet"
+	"github.com/streamjury/streamjury/internal/cli/devnet"
 	"github.com/streamjury/streamjury/internal/sim/takeover"
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // checkFastStreamEjection runs testdata/fast_stream.toml with one relay that drops 30%.

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const promiseWindow = adversary.PromiseEpochCount * 10 * time.Minute

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // checkSilentRelays runs testdata/quiet_streams.toml, in which four of 80 relays send no frame.

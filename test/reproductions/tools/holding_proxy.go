@@ -13,8 +13,8 @@ import (
 	"syscall"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
-	"github.com/streamjury/streamjury/internal/keyfile"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/keyfile"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 func requireValue[Value any](value Value, err error) Value {

@@ -1,4 +1,4 @@
-// The tolerances of internal/rules that a subscriber needs.
+// The tolerances of internal/protocol/rules that a subscriber needs.
 
 export const allowedLossPercent = 1;
 export const ejectedLossPercent = 10;

@@ -12,7 +12,7 @@ import { Start } from "../src/generated/streamjury/v1/stream_pb.js";
 import { distantFuture } from "../src/time.js";
 import { emptyHeader } from "../src/wire/header.js";
 
-const scenarioDirectory = "../../internal/subscribercore/testdata";
+const scenarioDirectory = "../../internal/stream/subscribercore/testdata";
 const statuses: CoreStatus[] = ["live", "unreachable", "repairing", "ahead", "no-publisher", "late", "silent"];
 const frameContent = new Uint8Array(1 << 24);
 

@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
-	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // StartTime is the creation time of every genesis of this package: 2027-01-01T00:00:00Z.
@@ -62,7 +62,7 @@ func NewGenesis(memberCount int, epochLength time.Duration) *apiv1.Genesis {
 
 // Ledger is a one-member ledger that applies each entry at once. Its history depends only on the calls made.
 type Ledger struct {
-	*durable.Machine
+	*machinestore.Machine
 	Genesis *apiv1.Genesis
 
 	t            testing.TB
@@ -80,7 +80,7 @@ func NewLedgerWithRules(t testing.TB, epochLength time.Duration, version uint32,
 	l := &Ledger{t: t, Genesis: NewGenesis(1, epochLength)}
 	l.Genesis.FormatVersion = version
 	var err error
-	l.Machine, err = durable.Open(durable.Config{Genesis: l.Genesis, FS: fileSystem, Directory: directory})
+	l.Machine, err = machinestore.Open(machinestore.Config{Genesis: l.Genesis, FS: fileSystem, Directory: directory})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, l.Close()) })
 	require.NoError(t, l.Reset())

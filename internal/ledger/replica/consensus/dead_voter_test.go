@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks(t *testing.T) {

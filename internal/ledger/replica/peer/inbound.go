@@ -14,10 +14,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // A peer may have one connection of each kind. A new one replaces the old one.

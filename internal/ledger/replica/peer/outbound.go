@@ -15,7 +15,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 // link is everything that belongs to one peer. Its context ends when the peer is removed.

@@ -2,7 +2,7 @@ package statetest
 
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // AddRules2Steps adds the transactions that rules 2 introduced. Rules 1 refuse them.

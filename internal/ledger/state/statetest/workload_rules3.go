@@ -5,7 +5,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // AddRules3Steps adds the transactions and fields that rules 3 introduced, and damages those too. Earlier rules refuse or ignore them.

@@ -6,10 +6,10 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
-	"github.com/streamjury/streamjury/internal/auditnode"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/audit/auditnode"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 const (

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
-	"github.com/streamjury/streamjury/internal/ticket"
-	"github.com/streamjury/streamjury/internal/traffic"
-	"github.com/streamjury/streamjury/internal/withholding"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/sponsor/withholding"
 )
 
 // epochPay is one relay's money and service in one epoch.

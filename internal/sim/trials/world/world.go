@@ -12,11 +12,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
-	"github.com/streamjury/streamjury/internal/withholding"
+	"github.com/streamjury/streamjury/internal/sponsor/withholding"
 )
 
 // Config describes one run.

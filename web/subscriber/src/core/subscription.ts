@@ -1,4 +1,4 @@
-// The port of internal/subscribercore, file by file, without what only auditors and clients with many subscriptions use.
+// The port of internal/stream/subscribercore, file by file, without what only auditors and clients with many subscriptions use.
 // It reads no clock and opens no socket.
 
 import { distantFuture, type Time } from "../time.js";

@@ -1,4 +1,4 @@
-// A port of Series in internal/ticket.
+// A port of Series in internal/protocol/ticket.
 
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { emptyHeader, type Header, isAfter, isSameRun } from "../wire/header.js";

@@ -1,4 +1,4 @@
-// Ed25519 through WebCrypto, with the domain separation of internal/identity.
+// Ed25519 through WebCrypto, with the domain separation of internal/protocol/identity.
 
 import { type Bytes, concatenateBytes, encodeText } from "./bytes.js";
 

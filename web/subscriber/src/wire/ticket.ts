@@ -1,4 +1,4 @@
-// The signed bytes of internal/ticket.
+// The signed bytes of internal/protocol/ticket.
 
 import { fromBinary } from "@bufbuild/protobuf";
 import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";

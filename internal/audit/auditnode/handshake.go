@@ -1,0 +1,137 @@
+package auditnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/stat/sampleuv"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
+)
+
+// errUnreachable distinguishes a failed handshake from a failure to read the relay's address, or of the auditor's own host.
+var errUnreachable = errors.New("relay is unreachable")
+
+var errNoRoute = errors.New("this host has no route to the relay")
+
+func (a *auditor) fetchRelay(ctx context.Context, relay protocol.RelayID) (*apiv1.Relay, error) {
+	queryContext, cancelQuery := context.WithTimeout(ctx, requestTimeout)
+	defer cancelQuery()
+	return a.Client.GetRelay(queryContext, relay)
+}
+
+func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID, needsWebSocketRoute bool) error {
+	record, err := a.fetchRelay(ctx, relay)
+	if err != nil {
+		return err
+	}
+	return a.dialRelay(ctx, record, needsWebSocketRoute)
+}
+
+// dialControl counts a missing route as errUnreachable while the control awaits a verdict. The ledger counts that relay
+// toward a shared outage only afterwards, and a partition may cut off some relays' name servers too.
+func (a *auditor) dialControl(ctx context.Context, record *apiv1.Relay) error {
+	err := a.dialRelay(ctx, record, false)
+	if errors.Is(err, errNoRoute) && record.GetOpenCaseId() != 0 && record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_ACTIVE {
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	return err
+}
+
+func (a *auditor) dialRelay(ctx context.Context, record *apiv1.Relay, needsWebSocketRoute bool) error {
+	endpoint := &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()}
+	if needsWebSocketRoute {
+		endpoint.WebsocketUrl = record.GetWebsocketUrl()
+	}
+	return a.dialEndpoint(ctx, endpoint)
+}
+
+// dialEndpoint needs only a route to the endpoint's WebSocket URL, if it has one. Samples prove any other fault of that URL.
+func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoint) error {
+	err := a.testConnection(ctx, func(ctx context.Context) (*relayclient.Connection, error) {
+		return relayclient.Dial(ctx, a.AuditDial, endpoint)
+	})
+	if err != nil || endpoint.GetWebsocketUrl() == "" {
+		return err
+	}
+	err = a.testConnection(ctx, func(ctx context.Context) (*relayclient.Connection, error) {
+		return relayclient.DialWebSocket(ctx, a.AuditDial, endpoint)
+	})
+	if errors.Is(err, errNoRoute) {
+		return err
+	}
+	return nil
+}
+
+func (a *auditor) testConnection(ctx context.Context, dial func(context.Context) (*relayclient.Connection, error)) error {
+	timeout := min(max(a.epochLength/40, time.Second), requestTimeout) // Jurors try every T/40.
+	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
+	defer cancelDial()
+	a.meter.addMessages(kindSubscription, 2)
+	endMeasurement := a.delays.startMeasurement()
+	connection, err := dial(dialContext)
+	if wasDelayed := endMeasurement() > timeout/delayDivisor; err != nil {
+		switch {
+		case wasDelayed && dialContext.Err() != nil:
+			return err
+		case isMissingRoute(err):
+			return fmt.Errorf("%w: %w", errNoRoute, err)
+		case isLocalDialError(err):
+			return err
+		}
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	connection.Close()
+	return nil
+}
+
+func (a *auditor) compareHandshakes(ctx context.Context, attempt audit.AttemptHandshake) audit.HandshakeEnded {
+	err := a.attemptHandshake(ctx, attempt.Relay, attempt.NeedsWebSocketRoute)
+	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil, LacksRoute: errors.Is(err, errNoRoute)}
+	if ended.IsInconclusive = err != nil && !ended.LacksRoute && !errors.Is(err, errUnreachable); err != nil && !ended.IsInconclusive {
+		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control, false) == nil })
+	}
+	return ended
+}
+
+func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) audit.SurveyEnded {
+	snapshot, ended := a.View.GetSnapshot(), audit.SurveyEnded{Accused: survey.Accused}
+	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	membership, err := a.Client.GetMembership(queryContext, protocol.Epoch(snapshot.Status.GetEpoch()))
+	if err != nil || len(membership.GetRelayIds()) == 0 {
+		return ended
+	}
+	weights := make([]float64, len(membership.GetRelayIds()))
+	for index, relay := range membership.GetRelayIds() {
+		_, isLongAbsent := slices.BinarySearch(membership.GetLongAbsentRelayIds(), relay)
+		if relay != uint32(survey.Accused) && relay != snapshot.Relay.GetId() && !isLongAbsent {
+			weights[index] = float64(membership.GetStakes()[index])
+		}
+	}
+	members, results, drawnCount := sampleuv.NewWeighted(weights, nil), make(chan error), 0
+	for index, isDrawn := members.Take(); isDrawn && drawnCount < survey.Count; index, isDrawn = members.Take() {
+		drawnCount++
+		go func() {
+			record, err := a.fetchRelay(ctx, protocol.RelayID(membership.GetRelayIds()[index]))
+			if err == nil {
+				err = a.dialControl(ctx, record)
+			}
+			results <- err
+		}()
+	}
+	for range drawnCount {
+		if err := <-results; err == nil {
+			ended.AttemptCount++
+		} else if errors.Is(err, errUnreachable) {
+			ended.AttemptCount, ended.FailedCount = ended.AttemptCount+1, ended.FailedCount+1
+		}
+	}
+	return ended
+}

@@ -1,0 +1,181 @@
+package auditnode
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/relaylink"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+)
+
+// sampleRun holds the connections of one audit.Sample.
+type sampleRun struct {
+	auditor    *auditor
+	sample     *audit.Sample
+	credential *credential
+	tickets    *sampleTickets
+	targetLink *relaylink.Link
+	verifier   *wire.Verifier
+	clock      sampleClock
+	links      map[audit.LinkID]*relaylink.Link
+	events     chan linkEvent
+	sendEvent  eventSender
+	// pendingLookupCount counts the dials of the target that wait for a name server.
+	pendingLookupCount atomic.Int32
+	// runProof is what a subscriber shows on each link that it opens after its first frame.
+	runProof atomic.Pointer[wire.HeadProof]
+}
+
+type linkEvent struct {
+	subscribercore.LinkEvent
+	link     audit.LinkID
+	isTarget bool
+}
+
+// runSample returns when sample is done or ctx ends.
+func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sample, sendEvent eventSender) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	held := sample.Ticket.Credential.(*credential)
+	defer a.tickets.returnCredential(held)
+	a.meter.samples.Inc()
+	a.meter.runningSamples.Inc()
+	defer a.meter.runningSamples.Dec()
+	endMeasurement := a.delays.startMeasurement()
+	defer func() {
+		if endMeasurement() > time.Duration(sample.Stream.GetDeadlineMs())*time.Millisecond/delayDivisor {
+			sample.DiscardDowntime()
+		}
+	}()
+	var isAnswered bool
+	defer func() { a.recordSampleAnswer(isAnswered) }()
+	run := &sampleRun{
+		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
+		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
+		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent), sendEvent: sendEvent,
+	}
+	run.tickets = newSampleTickets(held, ticket.NewStream(a.Client.NetworkID(), held.route), a.Key, a.epochLength, a.View.Now())
+	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
+		select {
+		case event := <-run.events:
+			isAnswered = isAnswered || event.Kind == subscribercore.LinkAck
+			if event.isTarget && isMissingRoute(event.Err) {
+				sample.LacksRoute = true
+			} else if event.isTarget && isLocalDialError(event.Err) {
+				run.executeActions(ctx, sample.EndEarly(run.clock.advanceTime(sample.GetWakeTime())))
+				continue
+			}
+			run.executeActions(ctx, sample.Step(run.clock.advanceTime(sample.GetWakeTime()), event.link, event.LinkEvent))
+			if event.isTarget && !sample.IsDone() && run.tickets.observeHeader(event.Header) {
+				run.showNextTicket(ctx)
+			}
+		case <-run.tickets.renewals:
+			run.tickets.renewTicket(a.View.Now())
+			run.showNextTicket(ctx)
+		case <-newWakeTimer(run.clock.latest, sample.GetWakeTime()):
+			run.executeActions(ctx, sample.Tick(run.clock.advanceTime(sample.GetWakeTime())))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *sampleRun) showNextTicket(ctx context.Context) {
+	if next := r.tickets.getTicket(true); next != nil {
+		r.targetLink.RenewTicket(next)
+		r.auditor.meter.addMessages(kindSubscription, 1)
+	} else {
+		r.executeActions(ctx, r.sample.EndEarly(r.clock.latest))
+	}
+}
+
+// newVerifier accepts the previous publisher key only from the target. That key may have leaked, and a control could
+// then forge frames that the target lacks.
+func newVerifier(network protocol.NetworkID, route *apiv1.StreamRoute, isControl bool) *wire.Verifier {
+	if isControl {
+		return wire.NewRouteVerifier(network, route, nil)
+	}
+	return wire.NewRouteVerifier(network, route, route.GetPreviousPublisherKey())
+}
+
+func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkAction) {
+	for _, action := range actions {
+		switch action.Kind {
+		case audit.OpenLink:
+			if r.links[action.Link] = r.openLink(ctx, action); uint32(action.Relay) == r.sample.Target.GetRelayId() {
+				r.targetLink = r.links[action.Link]
+			}
+		case audit.ReportProgress:
+			r.sendEvent(ctx, r.sample.TakeProgress(r.clock.latest))
+			continue
+		case audit.SetLinkMode:
+			r.links[action.Link].SetMode(action.Mode)
+		case audit.PingLink:
+			r.links[action.Link].SendPing()
+		case audit.RepairLink:
+			r.links[action.Link].RequestRepair(action.Mode.After, action.Mode.After+1)
+		case audit.CloseLink:
+			if r.links[action.Link] == r.targetLink && r.pendingLookupCount.Load() > 0 { // The sample's timeout preceded the resolver's.
+				r.sample.LacksRoute = true
+			}
+			r.links[action.Link].Close()
+			delete(r.links, action.Link)
+			continue
+		}
+		r.auditor.meter.addMessages(kindSubscription, 2)
+	}
+}
+
+func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *relaylink.Link {
+	relay, verifier, network := r.sample.Target, r.verifier, r.auditor.Client.NetworkID()
+	for _, control := range r.credential.route.GetRelays() {
+		if control.GetRelayId() == uint32(action.Relay) {
+			relay, verifier = control, newVerifier(network, r.credential.route, true)
+		}
+	}
+	isTarget, useWebSocket := relay == r.sample.Target, r.sample.UseWebSocket && relay.GetWebsocketUrl() != ""
+	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
+	receipt, openedAt := &apiv1.Receipt{RelayId: relay.GetRelayId(), Websocket: useWebSocket}, time.Now()
+	limiter := newFrameLimiter(r.clock.latest.Add(-max(r.auditor.epochLength/4, time.Minute)))
+	var runProof wire.HeadProof
+	if shown := r.runProof.Load(); shown != nil {
+		runProof = *shown
+	}
+	if isTarget {
+		ctx = transport.CountPendingLookups(ctx, &r.pendingLookupCount)
+	}
+	return relaylink.Open(ctx, relaylink.Config{
+		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: useWebSocket, Network: network,
+		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier, RunProof: runProof,
+		HandleEvent: func(event subscribercore.LinkEvent) {
+			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))
+			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
+				receipt.ReceivedCount++
+				r.auditor.meter.addMessages(kindDelivery, event.Header.MessageCount)
+			}
+			if event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && r.runProof.Load() == nil {
+				r.runProof.Store(new(wire.NewHeadProof(event.Frame)))
+			}
+			event.Frame = nil
+			select {
+			case r.events <- linkEvent{event, action.Link, isTarget}:
+			case <-ctx.Done():
+			}
+			limiter.waitAfterFrame(ctx, event)
+		},
+		AnswerProbe: func(nonce []byte) *apiv1.Receipt {
+			limiter.waitAfterFrame(ctx, subscribercore.LinkEvent{})
+			receipt.Ticket = r.tickets.getTicket(isTarget)
+			receipt.Nonce, receipt.SignedAtMs, receipt.SubscriptionAgeMs = nonce, r.auditor.View.Now().UnixMilli(), time.Since(openedAt).Milliseconds()
+			ticket.NewStream(network, r.credential.route).SignReceipt(r.credential.key, receipt)
+			return receipt
+		},
+	})
+}

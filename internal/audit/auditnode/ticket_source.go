@@ -1,0 +1,206 @@
+package auditnode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
+)
+
+// maxUsedCredentials bounds the memory of used tickets, at about 1 KB each.
+const maxUsedCredentials = 512
+
+// TicketIssuer answers a request for audit tickets in the caller's process.
+type TicketIssuer func(context.Context, *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error)
+
+// credential is the audit.Ticket.Credential of this driver.
+type credential struct {
+	use        credentialUse
+	isBackup   bool
+	batchCount uint32
+	key        identity.PrivateKey
+	// tickets are those of a ticket.Series.
+	tickets []*apiv1.Ticket
+	// lifetime is that of the tickets when they arrived, if the auditor can sign them itself, and otherwise 0.
+	lifetime time.Duration
+	// route has the control relays.
+	route *apiv1.StreamRoute
+}
+
+type credentialUse struct {
+	target protocol.RelayID
+	stream protocol.StreamID
+}
+
+// ticketSource gets audit tickets from issuers. It is safe for concurrent use.
+type ticketSource struct {
+	auditor *auditor
+	issuers *issuerclient.Pool
+	// localIssuer, when set, replaces the issuers.
+	localIssuer TicketIssuer
+	// used holds the credentials of finished samples. A key serves again when the target's limit of audit keys is
+	// reached, which a cartel can arrange: the target then recognizes the auditor, but cannot stop it.
+	used *lru.Cache[*credential, struct{}]
+	// substitutes holds, for an issuer that has failed, the one that was asked in its place.
+	substitutes *lru.Cache[issuerclient.Issuer, substituteIssuer]
+}
+
+type substituteIssuer struct {
+	address  string
+	chosenAt time.Time
+}
+
+func newTicketSource(auditor *auditor) *ticketSource {
+	used, _ := lru.New[*credential, struct{}](maxUsedCredentials) // It fails only for a size below 1.
+	substitutes, _ := lru.New[issuerclient.Issuer, substituteIssuer](maxSentinelCount)
+	return &ticketSource{auditor: auditor, used: used, substitutes: substitutes, issuers: issuerclient.NewPool(auditor.meter.newCountingDial(auditor.Dial, kindTicketRequest), auditor.certificate)}
+}
+
+func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTickets) []audit.Ticket {
+	credentials := make([]*credential, len(fetch.Orders))
+	credentialsBySponsor, streamsBySponsor := map[uint32][]*credential{}, map[uint32]*apiv1.AuditStream{}
+	for index, order := range fetch.Orders {
+		use := credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId())}
+		credentials[index] = &credential{use: use, key: identity.GenerateKey(), isBackup: order.IsBackup, batchCount: order.GetBatchCount()}
+		if s.isSponsor(order.Stream) {
+			credentials[index].batchCount = math.MaxUint32
+		}
+		sponsor := order.Stream.GetSponsorId()
+		credentialsBySponsor[sponsor], streamsBySponsor[sponsor] = append(credentialsBySponsor[sponsor], credentials[index]), order.Stream
+	}
+	var requests sync.WaitGroup
+	for sponsor, unsigned := range credentialsBySponsor {
+		requests.Go(func() {
+			if reused := s.reuseKeys(s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], unsigned)); len(reused) > 0 {
+				s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], reused)
+			}
+		})
+	}
+	requests.Wait()
+	tickets := make([]audit.Ticket, len(credentials))
+	for index, filled := range credentials {
+		if len(filled.tickets) > 0 {
+			if tickets[index].Credential = filled; s.isSponsor(fetch.Orders[index].Stream) {
+				filled.lifetime = time.UnixMilli(filled.tickets[0].GetExpiresAtMs()).Sub(s.auditor.View.Now())
+			}
+			for _, control := range filled.route.GetRelays() {
+				tickets[index].Controls = append(tickets[index].Controls, protocol.RelayID(control.GetRelayId()))
+			}
+		}
+	}
+	return tickets
+}
+
+func (s *ticketSource) isSponsor(stream *apiv1.AuditStream) bool {
+	return bytes.Equal(stream.GetServiceKey(), s.auditor.Key.Public().Bytes())
+}
+
+// fillCredentials gives tickets and a route to the credentials, which belong to the sponsor of stream. It returns those
+// that the issuer refused.
+func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTickets, stream *apiv1.AuditStream, credentials []*credential) (refused []*credential) {
+	request := &apiv1.IssueAuditTicketsRequest{RelayId: uint32(fetch.Relay), CaseId: uint64(fetch.Case)}
+	var groups [][]*credential // Parallel to request.Orders.
+	for _, unsigned := range credentials {
+		index := slices.IndexFunc(groups, func(group []*credential) bool {
+			return group[0].use == unsigned.use && group[0].isBackup == unsigned.isBackup && group[0].batchCount == unsigned.batchCount
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: uint32(unsigned.use.stream), Backup: unsigned.isBackup, BatchCount: unsigned.batchCount})
+		}
+		groups[index] = append(groups[index], unsigned)
+		request.Orders[index].SubscriberKeys = append(request.Orders[index].SubscriberKeys, unsigned.key.Public().Bytes())
+	}
+	response, err := s.requestTickets(ctx, stream, request)
+	if err != nil || len(response.GetBatches()) != len(groups) {
+		s.auditor.Logger.Debug("no audit tickets", "sponsor_id", stream.GetSponsorId(), "relay_id", fetch.Relay, "error", err)
+		return nil
+	}
+	for groupIndex, batch := range response.GetBatches() {
+		for _, unsigned := range groups[groupIndex] {
+			for _, issued := range batch.GetTickets() {
+				if bytes.Equal(issued.GetSubscriberKey(), unsigned.key.Public().Bytes()) {
+					unsigned.tickets = append(unsigned.tickets, issued)
+				}
+			}
+			if unsigned.route = batch.GetRoute(); unsigned.route != nil && len(unsigned.tickets) == 0 {
+				refused = append(refused, unsigned)
+			}
+		}
+	}
+	return refused
+}
+
+// requestTickets asks the issuer of stream, and then one of the sponsor's others.
+func (s *ticketSource) requestTickets(ctx context.Context, stream *apiv1.AuditStream, request *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
+	if s.localIssuer != nil {
+		return s.localIssuer(ctx, request)
+	}
+	serviceKey, err := identity.NewPublicKey(stream.GetServiceKey())
+	if err != nil {
+		return nil, err
+	}
+	callIssuer := func(address string) (*apiv1.IssueAuditTicketsResponse, error) {
+		s.auditor.meter.addMessages(kindTicketRequest, 2)
+		issuer := issuerclient.Issuer{Address: address, Trust: issuerclient.Trust{ServiceKey: serviceKey}}
+		return issuerclient.Call(ctx, s.issuers, issuer, apiv1connect.IssuerServiceClient.IssueAuditTickets, request)
+	}
+	listIssuers := func() ([]string, error) {
+		queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		sponsor, err := s.auditor.Client.GetSponsor(queryContext, protocol.SponsorID(stream.GetSponsorId()))
+		return sponsor.GetServices().GetIssuerAddresses(), err
+	}
+	return s.callWithFailover(issuerclient.Issuer{Address: stream.GetIssuerAddress(), Trust: issuerclient.Trust{ServiceKey: serviceKey}}, listIssuers, callIssuer)
+}
+
+// callWithFailover prefers a substitute for an epoch, because the timeout of a silent issuer can outlast a voting period.
+func (s *ticketSource) callWithFailover(home issuerclient.Issuer, listIssuers func() ([]string, error),
+	callIssuer func(address string) (*apiv1.IssueAuditTicketsResponse, error),
+) (*apiv1.IssueAuditTicketsResponse, error) {
+	firstAddress := home.Address
+	if substitute, exists := s.substitutes.Get(home); exists && time.Since(substitute.chosenAt) < s.auditor.epochLength {
+		firstAddress = substitute.address
+	}
+	response, err := callIssuer(firstAddress)
+	if err == nil || connect.CodeOf(err) == connect.CodePermissionDenied {
+		return response, err
+	}
+	addresses, queryErr := listIssuers()
+	others := slices.DeleteFunc(addresses, func(address string) bool { return address == firstAddress })
+	if len(others) == 0 {
+		return nil, errors.Join(err, queryErr)
+	}
+	substitute := substituteIssuer{others[rand.IntN(len(others))], time.Now()}
+	s.substitutes.Add(home, substitute)
+	return callIssuer(substitute.address)
+}
+
+// reuseKeys returns those of refused that it could give the key of a finished sample.
+func (s *ticketSource) reuseKeys(refused []*credential) (reused []*credential) {
+	for _, unsigned := range refused {
+		for _, used := range slices.Backward(s.used.Keys()) {
+			if used.use == unsigned.use && s.used.Remove(used) {
+				unsigned.key, reused = used.key, append(reused, unsigned)
+				break
+			}
+		}
+	}
+	return reused
+}
+
+func (s *ticketSource) returnCredential(used *credential) { s.used.Add(used, struct{}{}) }

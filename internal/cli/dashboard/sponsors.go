@@ -1,0 +1,56 @@
+package dashboard
+
+import (
+	"context"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+)
+
+func (s *server) loadSponsors(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
+	p := parameters{request: request}
+	sponsors, err := s.client.ListSponsors(ctx, &apiv1.ListSponsorsRequest{Page: p.parsePage()})
+	return page{Template: "sponsors", Title: "Sponsors", Section: "/sponsors", Data: sponsors}, err
+}
+
+type sponsorData struct {
+	Sponsor  *apiv1.Sponsor
+	Balance  protocol.Amount
+	Standing *apiv1.NetworkStanding
+	Streams  *apiv1.ListStreamsResponse
+}
+
+func (s *server) loadSponsor(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
+	p := parameters{request: request}
+	id := p.parseID32()
+	if p.err != nil {
+		return page{}, p.err
+	}
+	sponsor, err := s.client.GetSponsor(ctx, protocol.SponsorID(id))
+	if err != nil {
+		return page{}, err
+	}
+	key, err := identity.NewPublicKey(sponsor.Key)
+	if err != nil {
+		return page{}, err
+	}
+	data, preview := &sponsorData{Sponsor: sponsor}, &apiv1.Page{Size: previewSize}
+	var queries errgroup.Group
+	queries.Go(func() (err error) {
+		data.Balance, err = s.client.GetBalance(ctx, key)
+		return err
+	})
+	queries.Go(func() (err error) {
+		data.Streams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{Page: preview, SponsorId: id, Order: byUrgency})
+		return err
+	})
+	queries.Go(func() (err error) {
+		data.Standing, err = s.client.GetNetworkStanding(ctx, protocol.SponsorID(id))
+		return err
+	})
+	return page{Template: "sponsor", Title: sponsor.Name, Section: "/sponsors", Data: data}, queries.Wait()
+}

@@ -1,0 +1,88 @@
+package relaynode_test
+
+import (
+	"context"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/stream/relay"
+	"github.com/streamjury/streamjury/publisher"
+)
+
+func startSingleRelay(t *testing.T) (*network, *testRelay) {
+	t.Parallel()
+	n := &network{Cluster: ledgertest.Start(t, ledgertest.Config{EpochLength: 2 * time.Second}), t: t, ctx: t.Context()}
+	n.addRelay()
+	n.waitForReadiness(n.relays[0], "")
+	return n, n.relays[0]
+}
+
+// waitForReadiness waits for a reason that contains expected, or for none if that is empty.
+func (n *network) waitForReadiness(daemon *testRelay, expected string) {
+	n.WaitUntil("the readiness is "+expected, func() bool {
+		err := daemon.node.Load().CheckReadiness()
+		return err == nil && expected == "" || err != nil && expected != "" && strings.Contains(err.Error(), expected)
+	})
+}
+
+func (n *network) queryRelay(daemon *testRelay) *apiv1.Relay {
+	record, err := n.Client.GetRelay(n.NewContext(), daemon.ID)
+	require.NoError(n.t, err)
+	return record
+}
+
+func TestRelayWithAWrongAddressIsNotReadyAndUnpaidUntilItIsCorrected(t *testing.T) {
+	n, daemon := startSingleRelay(t)
+	require.Zero(t, daemon.config.Listener.(droppingListener).Listener.(*relay.Endpoints).GetFailedHandshakeCount())
+	n.addRelay()
+	n.Launch()
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(daemon.ID), Address: n.relays[1].address}))
+	n.waitForReadiness(daemon, "TLS handshake with "+n.relays[1].address)
+	n.WaitUntil("the relay is absent", func() bool { return n.queryRelay(daemon).Absent })
+
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(daemon.ID), Address: daemon.address}))
+	n.waitForReadiness(daemon, "")
+	n.WaitUntil("the relay is present", func() bool { return !n.queryRelay(daemon).Absent })
+}
+
+func TestPublisherConfirmsAnAddressThatTheRelayCannotDial(t *testing.T) {
+	n, daemon := startSingleRelay(t)
+	key := identity.GenerateKey()
+	n.AddStream(n.AddSponsor("sponsor", "127.0.0.1:1"), &apiv1.StreamSettings{
+		Name: streamName, PublisherKey: key.Public().Bytes(), RelayCount: 1, PayPerEpoch: 1, DeadlineMs: 2000,
+	})
+	daemon.stop()
+	daemon.config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == daemon.address {
+			return nil, os.ErrPermission
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	n.startRelay(daemon)
+	n.waitForReadiness(daemon, os.ErrPermission.Error())
+	opened, err := publisher.Open(n.NewContext(), publisher.Config{Ledger: n.Client, Key: key, Logger: daemon.config.Logger})
+	require.NoError(t, err)
+	defer opened.Close()
+	n.waitForReadiness(daemon, "")
+}
+
+func TestWithdrawnRelayIsNotReady(t *testing.T) {
+	n, daemon := startSingleRelay(t)
+	n.Launch()
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.LeaveRelay{RelayId: uint32(daemon.ID)}))
+	n.WaitUntil("the stake is withdrawable", func() bool {
+		record := n.queryRelay(daemon)
+		return record.NoticeEndsAtMs == 0 && n.GetStatus().Epoch >= record.WithdrawableEpoch
+	})
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.WithdrawStake{RelayId: uint32(daemon.ID)}))
+	n.waitForReadiness(daemon, "withdrawn")
+}

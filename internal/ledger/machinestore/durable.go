@@ -1,0 +1,213 @@
+// Package machinestore pairs a machine.Machine with its history on disk, and implements replica.StateMachine.
+package machinestore
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+)
+
+// Config configures a Machine.
+type Config struct {
+	Genesis *apiv1.Genesis
+	// Directory holds the history and nothing else.
+	Directory string
+	// FS and Curve default to vfs.Default and BLS12-381.
+	FS    vfs.FS
+	Curve beacon.Curve
+}
+
+// Machine implements replica.StateMachine. It has no lock: a node that serves reads wraps Apply, Restore and
+// Reset in its own. The history store is safe for concurrent reads.
+type Machine struct {
+	config  Config
+	machine *machine.Machine
+	store   *historystore.Store
+
+	members []replica.Member
+	// membersSource is the beacon state that members was computed from.
+	membersSource     *apiv1.BeaconState
+	unverifiedReveals []reveal
+}
+
+// reveal is a signed checkpoint, and the index of the record that holds its signature.
+type reveal struct {
+	checkpoint  *apiv1.LedgerCheckpoint
+	recordIndex uint64
+}
+
+var _ replica.StateMachine = (*Machine)(nil)
+
+// Open returns a machine at genesis. The replica calls Restore or Reset before the first Apply.
+func Open(config Config) (*Machine, error) {
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	initial, err := machine.New(config.Genesis, config.Curve)
+	if err != nil {
+		return nil, err
+	}
+	store, err := historystore.OpenStore(config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Machine{config: config, machine: initial, store: store}, nil
+}
+
+// Close closes the history store.
+func (m *Machine) Close() error { return m.store.Close() }
+
+// GetMachine returns the current state, for reading only. Restore and Reset replace it.
+func (m *Machine) GetMachine() *machine.Machine { return m.machine }
+
+// GetHistory returns the history store, for reading only.
+func (m *Machine) GetHistory() *historystore.Store { return m.store }
+
+// Apply implements replica.StateMachine. Each result is a machine.Applied.
+func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
+	results := make([]any, len(commands))
+	for index, command := range commands {
+		previousCheckpoint := m.machine.GetCheckpoint()
+		applied := m.machine.Apply(command)
+		if err := m.storeApplied(&applied, previousCheckpoint); err != nil {
+			return nil, err
+		}
+		results[index] = applied
+	}
+	return results, nil
+}
+
+// storeApplied follows each entry. previousCheckpoint is the machine's before that entry.
+func (m *Machine) storeApplied(applied *machine.Applied, previousCheckpoint *apiv1.LedgerCheckpoint) error {
+	if checkpoint := m.machine.GetCheckpoint(); checkpoint != previousCheckpoint {
+		// The signers of checkpoint have verified the reveals that it covers, so a long replay needs few pairings.
+		isCovered := func(earlier reveal) bool { return earlier.recordIndex < checkpoint.RecordCount }
+		m.unverifiedReveals = append(slices.DeleteFunc(m.unverifiedReveals, isCovered), reveal{checkpoint, applied.RecordIndex})
+	}
+	if applied.Record == nil {
+		return nil
+	}
+	return m.store.AppendHashed(applied.Record, applied.RecordHash)
+}
+
+// Verify implements replica.StateMachine. A revealed round is a majority's signature of its own history, so it is valid
+// here only if this node has computed the same records.
+func (m *Machine) Verify() error {
+	for scheme := m.machine.GetScheme(); len(m.unverifiedReveals) > 0; m.unverifiedReveals = m.unverifiedReveals[1:] {
+		if err := verifyCheckpoint(scheme, m.unverifiedReveals[0].checkpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func verifyCheckpoint(scheme beacon.Scheme, checkpoint *apiv1.LedgerCheckpoint) error {
+	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
+	if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
+		return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
+			history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
+	}
+	return nil
+}
+
+// GetRequirements implements replica.StateMachine. A removed member stays listed until the new key is active.
+func (m *Machine) GetRequirements() replica.Requirements {
+	if beaconState := m.machine.GetBeaconState(); beaconState != m.membersSource {
+		m.members, m.membersSource = ConvertMembers(beacon.ListParticipants(beaconState)), beaconState
+	}
+	requirements := replica.Requirements{Members: m.members, MachineVersion: m.machine.GetState().GetRequiredRulesVersion()}
+	if len(m.machine.GetState().GetDeferredFees()) > 0 {
+		requirements.SnapshotVersion = deferredFeesMachineVersion
+	}
+	return requirements
+}
+
+// ConvertMembers converts validated ledger members to replica members.
+func ConvertMembers(members []*apiv1.LedgerMember) []replica.Member {
+	converted := make([]replica.Member, len(members))
+	for index, member := range members {
+		converted[index] = replica.Member{ID: protocol.ReplicaID(member.Id), Key: identity.PublicKey(member.NodeKey), Address: member.PeerAddress}
+	}
+	return converted
+}
+
+// Reset implements replica.StateMachine.
+func (m *Machine) Reset() error {
+	initial, err := machine.New(m.config.Genesis, m.config.Curve)
+	if err != nil {
+		return err
+	}
+	m.replaceMachine(initial)
+	return m.store.Clear()
+}
+
+func (m *Machine) replaceMachine(next *machine.Machine) {
+	m.machine, m.unverifiedReveals = next, nil
+	if checkpoint := next.GetCheckpoint(); checkpoint != nil {
+		m.unverifiedReveals = []reveal{{checkpoint, next.GetRecordCount() - 1}}
+	}
+}
+
+// A snapshot is a machine.Snapshot, followed in the full scope by the frame of every record.
+type snapshot struct {
+	state machine.Snapshot
+	store *historystore.Store
+	scope replica.SnapshotScope
+}
+
+// Snapshot implements replica.StateMachine.
+func (m *Machine) Snapshot(scope replica.SnapshotScope) (replica.Snapshot, error) {
+	return snapshot{state: m.machine.CaptureSnapshot(), store: m.store, scope: scope}, nil
+}
+
+func (s snapshot) Save(writer io.Writer) error {
+	if err := s.state.Write(writer); err != nil {
+		return fmt.Errorf("write snapshot: %w", err)
+	}
+	if s.scope == replica.ScopeFull {
+		return s.store.WriteRecords(writer, s.state.Header.RecordCount)
+	}
+	return s.store.Sync()
+}
+
+func (snapshot) Close() error { return nil }
+
+// Restore implements replica.StateMachine.
+func (m *Machine) Restore(input io.Reader) error {
+	reader := bufio.NewReader(input)
+	restored, err := machine.ReadSnapshot(m.config.Genesis, m.config.Curve, reader)
+	if err != nil {
+		return err
+	}
+	if _, err = reader.Peek(1); err == nil || restored.GetRecordCount() == 0 {
+		err = m.store.ReplaceRecords(reader, restored.GetTree())
+	} else if errors.Is(err, io.EOF) {
+		if err = m.store.Rewind(restored.GetTree()); err != nil {
+			err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)
+		}
+	}
+	if err == nil {
+		err = m.recoverDeferredFees(restored)
+	}
+	if errors.Is(err, historystore.ErrAwaitsRepair) {
+		// No scrubber repairs a record before the state is restored.
+		err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)
+	}
+	if err == nil {
+		m.replaceMachine(restored)
+	}
+	return err
+}

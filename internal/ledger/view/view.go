@@ -1,0 +1,227 @@
+// Package view keeps a local copy of the part of the ledger that one relay, sponsor or publisher needs.
+//
+// The copy follows a watch that fails over among the ledger nodes, and it is saved to disk, so that a process that
+// restarts while the whole ledger is down still knows its routes. A view may be late; it is never wrong.
+//
+//	for snapshot := range ledgerView.Follow(ctx) {
+//		changed, removed := snapshot.DiffRoutes(previous)
+//		previous = snapshot
+//	}
+package view
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+)
+
+// Config configures a View.
+type Config struct {
+	// Client must have the relay's node key as its Key when Filter selects a relay.
+	Client *client.Client
+	Filter *apiv1.WatchFilter
+	// CachePath names the file that keeps the view across restarts. Empty disables the cache.
+	CachePath string
+	// HeartbeatPath names the file whose modification time dates a relay's stop. Empty leaves the start of a stop unknown.
+	HeartbeatPath string
+	// IsAvailable is asked before each keepalive of a relay; false withholds the keepalive. nil means always.
+	IsAvailable func() bool
+	// Now sets the network time until the ledger's is known. The default is time.Now.
+	Now    func() time.Time
+	Logger *slog.Logger
+}
+
+// NewRelayFilter selects a relay's record, streams, sponsors and cases. A view with this filter sends keepalives.
+func NewRelayFilter(nodeKey identity.PublicKey) *apiv1.WatchFilter {
+	return &apiv1.WatchFilter{Role: &apiv1.WatchFilter_RelayNodeKey{RelayNodeKey: nodeKey.Bytes()}}
+}
+
+// NewSponsorFilter selects the record and streams of the sponsor whose own key or service key is key.
+func NewSponsorFilter(key identity.PublicKey) *apiv1.WatchFilter {
+	return &apiv1.WatchFilter{Role: &apiv1.WatchFilter_SponsorKey{SponsorKey: key.Bytes()}}
+}
+
+// NewPublisherFilter selects the streams that key publishes, and their sponsors.
+func NewPublisherFilter(key identity.PublicKey) *apiv1.WatchFilter {
+	return &apiv1.WatchFilter{Role: &apiv1.WatchFilter_PublisherKey{PublisherKey: key.Bytes()}}
+}
+
+// View is safe for concurrent use.
+type View struct {
+	config   Config
+	clock    *networkClock
+	snapshot atomic.Pointer[Snapshot]
+	// updateMutex serializes the writers of snapshot.
+	updateMutex sync.Mutex
+	streamList  atomic.Pointer[StreamList]
+	// contactedAt is when the last update arrived; nil before the first.
+	contactedAt atomic.Pointer[time.Time]
+	// queriedRound is the sealed round that the last query of the ledger's time returned.
+	queriedRound atomic.Uint64
+	// cacheStale holds a token while the cache file lacks a change.
+	cacheStale chan struct{}
+}
+
+// New returns a view that holds the content of config.CachePath. A missing or damaged cache gives an empty view.
+func New(config Config) *View {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	roundLength := time.Duration(config.Client.Genesis().GetParameters().GetRoundMs()) * time.Millisecond
+	view := &View{config: config, clock: newNetworkClock(config.Now(), roundLength), cacheStale: make(chan struct{}, 1)}
+	view.snapshot.Store(&Snapshot{
+		Parameters: config.Client.Genesis().GetParameters(),
+		Status:     &apiv1.NetworkStatus{},
+		superseded: make(chan struct{}),
+	})
+	if err := view.loadCache(); err != nil {
+		config.Logger.Warn("ignoring the ledger view cache", "path", config.CachePath, "error", err)
+	}
+	return view
+}
+
+// Run follows the ledger until ctx ends, and then returns nil. It returns an error only for an invalid filter or a
+// closed client.
+func (v *View) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	taskContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if v.config.CachePath != "" {
+		tasks.Go(func() { v.maintainCache(taskContext) })
+	}
+	if v.config.Filter.GetRelayNodeKey() != nil {
+		tasks.Go(func() { v.sendKeepAlives(taskContext) })
+	}
+	known := v.GetSnapshot()
+	request := &apiv1.WatchRequest{Filter: v.config.Filter, KnownVersion: known.Version, KnownTimeMs: known.Status.GetTimeMs()}
+	if key := v.config.Filter.GetSponsorKey(); key != nil && !known.HasSponsorKey(key) {
+		request.KnownVersion = 0 // The cache was selected by another key.
+	}
+	var isQuerying atomic.Bool
+	err := v.config.Client.Watch(ctx, request, func(update *apiv1.WatchUpdate) error {
+		now := time.Now()
+		v.contactedAt.Store(&now)
+		if ledgerTime := protocol.Timestamp(update.GetStatus().GetTimeMs()); ledgerTime != 0 && v.synchronizeClock(ledgerTime) && !isQuerying.Swap(true) {
+			tasks.Go(func() {
+				defer isQuerying.Store(false)
+				v.queryLedgerTime(taskContext)
+			})
+		}
+		if v.publishUpdate(update) {
+			select {
+			case v.cacheStale <- struct{}{}:
+			default:
+			}
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The end of ctx is the regular shutdown.
+	}
+	return err
+}
+
+func (v *View) publishUpdate(update *apiv1.WatchUpdate) (recordsChanged bool) {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	return v.publishUpdateLocked(update)
+}
+
+func (v *View) publishUpdateLocked(update *apiv1.WatchUpdate) (recordsChanged bool) {
+	previous := v.GetSnapshot()
+	next, recordsChanged := previous.applyUpdate(update)
+	v.snapshot.Store(next)
+	close(previous.superseded)
+	return recordsChanged
+}
+
+// GetSnapshot returns the latest snapshot, which is never nil.
+func (v *View) GetSnapshot() *Snapshot { return v.snapshot.Load() }
+
+// Follow yields the latest snapshot with a Version above 0 and then each newer one, until ctx ends. A slow consumer
+// skips snapshots.
+func (v *View) Follow(ctx context.Context) iter.Seq[*Snapshot] {
+	return func(yield func(*Snapshot) bool) {
+		for ctx.Err() == nil {
+			snapshot := v.GetSnapshot()
+			if snapshot.Version > 0 && !yield(snapshot) {
+				return
+			}
+			select {
+			case <-snapshot.superseded:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// WaitUntil returns the first snapshot that satisfies condition.
+func (v *View) WaitUntil(ctx context.Context, condition func(*Snapshot) bool) (*Snapshot, error) {
+	for snapshot := range v.Follow(ctx) {
+		if condition(snapshot) {
+			return snapshot, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// WaitUntilReady returns the first snapshot that came from the ledger or the cache.
+func (v *View) WaitUntilReady(ctx context.Context) (*Snapshot, error) {
+	return v.WaitUntil(ctx, func(*Snapshot) bool { return true })
+}
+
+// IsConnected reports whether a node that is in contact with a majority sent its latest heartbeat on time.
+func (v *View) IsConnected() bool {
+	contactedAt := v.contactedAt.Load()
+	return contactedAt != nil && time.Since(*contactedAt) < 2*rpc.GetHeartbeatInterval(v.GetSnapshot().Parameters)
+}
+
+func (v *View) sendKeepAlives(ctx context.Context) {
+	joined, err := v.WaitUntil(ctx, func(snapshot *Snapshot) bool { return snapshot.Relay != nil })
+	if err != nil {
+		return
+	}
+	interval := genesis.GetPresenceInterval(joined.Parameters)
+	uptime := newUptimeTracker(v.config.HeartbeatPath, interval)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { uptime.run(ctx) })
+	for {
+		// The jitter keeps the relays that reconnect together from calling together forever.
+		next := time.After(interval*4/5 + rand.N(interval/5))
+		// A relay that lags refuses its new streams, which auditors excuse only while it is absent.
+		var updated <-chan struct{}
+		if snapshot := v.GetSnapshot(); v.proveLag(ctx, genesis.GetPresenceGrace(joined.Parameters)) {
+			updated = snapshot.superseded
+		} else if v.config.IsAvailable == nil || v.config.IsAvailable() {
+			stop := uptime.getLastStop()
+			if err := v.config.Client.KeepAliveWithUptime(ctx, uptime.getUptime); err == nil {
+				uptime.acknowledgeStop(stop)
+			} else if errors.Is(err, client.ErrInvalidRequest) {
+				v.config.Logger.Error("the ledger refused a keepalive; the relay is unpaid while absent", "error", err)
+			}
+		}
+		select {
+		case <-next:
+		case <-updated:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package ticket
+
+import (
+	"encoding/binary"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+// batchLimits are those of every subscription's limited tickets. Half of the first holds six times the mean window of a
+// fresh sample, and half of the last twice a jury seat's whole budget.
+var batchLimits = [...]uint32{48, 192, 768, 3072}
+
+// getCoveredBatches leaves half of batchLimit for the batches that pass a renewal, or that a broken connection loses.
+func getCoveredBatches(batchLimit uint32) uint64 { return uint64(batchLimit / 2) }
+
+// ListBatchLimits returns the limits of the tickets that a subscription shows while its stream advances by batchCount
+// batches, and whether they suffice. The caller must not modify them.
+func ListBatchLimits(batchCount uint32) (limits []uint32, isCovered bool) {
+	for index, limit := range batchLimits {
+		if getCoveredBatches(limit) >= uint64(batchCount) {
+			return batchLimits[:index+1], true
+		}
+	}
+	return batchLimits[:], false
+}
+
+// The signed payload is the ticket's payload (80) | batch limit (4) | relay ID (4), with big-endian integers.
+func (s Stream) encodeLimitedTicket(ticket *apiv1.Ticket) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(s.encodeTicket(ticket), ticket.GetBatchLimit()), ticket.GetRelayId())
+}
+
+// IssueLimited returns, for each of limits, a ticket with the slot, subscriber key and expiry of model.
+func (s Stream) IssueLimited(serviceKey identity.PrivateKey, model *apiv1.Ticket, relay protocol.RelayID, limits []uint32) (tickets []*apiv1.Ticket) {
+	for _, limit := range limits {
+		ticket := &apiv1.Ticket{
+			StreamId: uint32(s.ID), Slot: model.GetSlot(), SubscriberKey: model.GetSubscriberKey(), ExpiresAtMs: model.GetExpiresAtMs(), BatchLimit: limit, RelayId: uint32(relay),
+		}
+		ticket.Signature = serviceKey.Sign(limitedDomain, s.Network, s.encodeLimitedTicket(ticket))
+		tickets = append(tickets, ticket)
+	}
+	return tickets
+}
+
+// Series selects the ticket that a subscription shows its primary relay. Subscribers and auditors share it. Only the
+// publisher's signed progress moves it, so a relay cannot find out early whether another ticket follows.
+type Series struct {
+	// Tickets are the remaining ones, with ascending limits. The last may be unlimited.
+	Tickets    []*apiv1.Ticket
+	latest     wire.Header
+	batchCount uint64
+}
+
+// GetTicket returns nil once the last ticket is used up.
+func (s *Series) GetTicket() *apiv1.Ticket {
+	if len(s.Tickets) == 0 {
+		return nil
+	}
+	return s.Tickets[0]
+}
+
+// ObserveHeader takes the header of a verified frame or head proof, or the zero Header, and reports whether the result
+// of GetTicket has changed.
+func (s *Series) ObserveHeader(header wire.Header) (hasChanged bool) {
+	if s.GetTicket().GetBatchLimit() == 0 || !header.IsAfter(s.latest) {
+		return false
+	}
+	if header.GetRun() == s.latest.GetRun() {
+		s.batchCount += countRunBatches(header) - countRunBatches(s.latest)
+	} else if s.latest.RunID != 0 {
+		s.batchCount += countRunBatches(header)
+	}
+	for s.latest = header; s.GetTicket().GetBatchLimit() > 0 && s.batchCount >= getCoveredBatches(s.GetTicket().GetBatchLimit()); hasChanged = true {
+		s.Tickets = s.Tickets[1:]
+	}
+	return hasChanged
+}
+
+func countRunBatches(header wire.Header) uint64 {
+	return uint64(header.BatchNumber) - 1 + uint64(min(header.MessageCount, 1))
+}

@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
+)
+
+// SignerConfig describes one run of one stream.
+type SignerConfig struct {
+	Key     identity.PrivateKey
+	Network protocol.NetworkID
+	Scope   protocol.StreamScope
+	Stream  protocol.StreamID
+	Run     Run
+	// Previous and IsPreviousUncertain are the Header fields of the frames up to the run's first batch.
+	Previous            Position
+	IsPreviousUncertain bool
+}
+
+// Signer numbers, encrypts and signs the frames of one run. It is not safe for concurrent use.
+type Signer struct {
+	config     SignerConfig
+	next       Header
+	cipher     runCipher
+	relayCount uint8
+}
+
+// NewSigner starts a run. Two signers of a stream must never share a Run, because they would reuse nonces.
+func NewSigner(config SignerConfig) *Signer {
+	return &Signer{config: config, next: Header{
+		Stream: config.Stream, RunID: config.Run.ID, BatchNumber: 1, FirstSequence: config.Run.Generation.GetFirstSequence(),
+		Previous: config.Previous, IsPreviousUncertain: config.IsPreviousUncertain,
+	}}
+}
+
+// GetNextHeader returns the numbering of the next frame, without its type, message count, time and key.
+func (s *Signer) GetNextHeader() Header { return s.next }
+
+// SignBatch returns the Batch frame of builder's messages, of which there is at least one, and resets builder.
+// The caller keeps the run within MaxRunLength.
+func (s *Signer) SignBatch(builder *BatchBuilder, publishTime time.Time, keyID payloadkey.ID, key payloadkey.Key) Frame {
+	header := s.next
+	header.Type, header.MessageCount, header.KeyID = TypeBatch, builder.messageCount, keyID
+	frame := newFrame(TypeBatch, ciphertextOffset+len(builder.plaintext)+tagSize)
+	aead, nonce := s.cipher.prepareBatch(key, header)
+	aead.Seal(frame.Body()[:ciphertextOffset], nonce, builder.plaintext, nil)
+	builder.Reset()
+	s.next.BatchNumber++
+	s.next.FirstSequence, s.next.Previous, s.next.IsPreviousUncertain = header.GetNextSequence(), header.GetHead(), false
+	return s.signFrame(frame, header, publishTime)
+}
+
+// SetRelayCount sets Header.GetRelayCount for the later frames without messages.
+func (s *Signer) SetRelayCount(count uint8) { s.relayCount = count }
+
+// SignHeartbeat states the stream's head at publishTime.
+func (s *Signer) SignHeartbeat(publishTime time.Time) Frame {
+	return s.signStatement(TypeHeartbeat, 0, publishTime)
+}
+
+// SignClaim is SignHeartbeat for a run that awaits its majority.
+func (s *Signer) SignClaim(publishTime time.Time) Frame {
+	return s.signStatement(TypeHeartbeat, claimKeyID, publishTime)
+}
+
+// SignRunEnd states that the run has no further message. The caller signs nothing after it.
+func (s *Signer) SignRunEnd(publishTime time.Time) Frame {
+	return s.SignRunEndWithRate(publishTime, 0)
+}
+
+// SignRunEndWithRate is SignRunEnd with a message rate for the next publisher; see Header.GetRate.
+func (s *Signer) SignRunEndWithRate(publishTime time.Time, messagesPerEpoch float64) Frame {
+	return s.signStatement(TypeRunEnd, min(payloadkey.ID(messagesPerEpoch*rateScale), statementMask), publishTime)
+}
+
+func (s *Signer) signStatement(frameType FrameType, value payloadkey.ID, publishTime time.Time) Frame {
+	header := s.next
+	header.KeyID = payloadkey.ID(s.relayCount)<<relayCountShift | value
+	return s.signFrame(newFrame(frameType, ciphertextOffset), header, publishTime)
+}
+
+func (s *Signer) signFrame(frame Frame, header Header, publishTime time.Time) Frame {
+	header.PublishedAtMicros = publishTime.UnixMicro()
+	header.encodeFields(frame.Body())
+	signed := encodeSignedBytes(s.config.Scope, frame, hashCiphertext(frame))
+	copy(frame.Body(), s.config.Key.Sign(frameDomain, s.config.Network, signed[:]))
+	return frame
+}

@@ -1,0 +1,87 @@
+package issuer
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
+)
+
+func TestClosureThatTheIssuerSawOutlastsTheLedger(t *testing.T) {
+	t.Parallel()
+	cluster, logger := ledgertest.Start(t, ledgertest.Config{}), slog.New(slog.DiscardHandler)
+	sponsor := cluster.AddSponsor("sponsor", "127.0.0.1:9")
+	stream := cluster.AddStream(sponsor, &apiv1.StreamSettings{Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 3, PayPerEpoch: 900, DeadlineMs: 5000})
+	ledger := cluster.NewClient(sponsor.ServiceKey)
+	routes := view.New(view.Config{Client: ledger, Filter: view.NewSponsorFilter(sponsor.ServiceKey.Public()), Logger: logger})
+	issuer, err := New(Config{Ledger: ledger, View: routes, ServiceKey: sponsor.ServiceKey, Access: Access{IsPublic: true}, Logger: logger})
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, routes.Run(t.Context())) })
+	running.Go(func() { issuer.Run(t.Context()) })
+	cluster.WaitUntil("the issuer has the route", func() bool { return issuer.getRoutes().Routes[stream] != nil })
+
+	cluster.Submit(sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(stream)}))
+	cluster.WaitUntil("the issuer has confirmed the closure", func() bool {
+		closed, exists := issuer.closedStreams.Load(stream)
+		return exists && closed.(*closedStream).record.Load() != nil
+	})
+	cluster.StopNode(1)
+	_, err = issuer.IssueTicket(t.Context(), &apiv1.IssueTicketRequest{StreamName: "quotes", WireVersion: ticket.WireVersion, PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+}
+
+func TestIssuerKeepsTheRouteOfAStreamThatLeavesItsViewBeforeItRuns(t *testing.T) {
+	t.Parallel()
+	cluster, logger := ledgertest.Start(t, ledgertest.Config{}), slog.New(slog.DiscardHandler)
+	sponsor := cluster.AddSponsor("sponsor", "127.0.0.1:9")
+	stream := cluster.AddStream(sponsor, &apiv1.StreamSettings{Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 3, PayPerEpoch: 900, DeadlineMs: 5000})
+	ledger := cluster.NewClient(sponsor.ServiceKey)
+	routes := view.New(view.Config{Client: ledger, Filter: view.NewSponsorFilter(sponsor.ServiceKey.Public()), Logger: logger})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, routes.Run(t.Context())) })
+	cluster.WaitUntil("the view has the route", func() bool { return routes.GetSnapshot().Routes[stream] != nil })
+	issuer, err := New(Config{Ledger: ledger, View: routes, ServiceKey: sponsor.ServiceKey, Access: Access{IsPublic: true}, Logger: logger})
+	require.NoError(t, err)
+
+	cluster.Submit(sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(stream)}))
+	cluster.WaitUntil("the view lacks the route", func() bool { return routes.GetSnapshot().Routes[stream] == nil })
+	closed := issuer.findClosedStream(issuer.getRoutes(), &apiv1.IssueTicketRequest{StreamName: "quotes", PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
+	require.NotNil(t, closed)
+	require.NotNil(t, closed.route)
+}
+
+func TestLastRouteIsFinalUnlessAKeyWasMissed(t *testing.T) {
+	known := &apiv1.StreamRoute{RouteVersion: 3, PublisherKey: []byte("a"), ServiceKey: []byte("s"), Relays: []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 2}}}
+	for name, test := range map[string]struct {
+		last    *apiv1.StreamRoute
+		isFinal bool
+	}{
+		"same keys":          {&apiv1.StreamRoute{PublisherKey: []byte("a"), ServiceKey: []byte("s")}, true},
+		"one publisher key":  {&apiv1.StreamRoute{PublisherKey: []byte("b"), PreviousPublisherKey: []byte("a"), ServiceKey: []byte("s")}, true},
+		"two publisher keys": {&apiv1.StreamRoute{PublisherKey: []byte("c"), PreviousPublisherKey: []byte("b"), ServiceKey: []byte("s")}, false},
+		"service key":        {&apiv1.StreamRoute{PublisherKey: []byte("a"), ServiceKey: []byte("t")}, false},
+	} {
+		test.last.Relays = []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 3}, {RelayId: 4}}
+		record := &apiv1.Stream{RouteVersion: 14, LastRoute: test.last, Settings: &apiv1.StreamSettings{PublisherKey: test.last.GetPublisherKey()}}
+		route, isFinal := applyLastKeys(known, record, nil)
+		require.Equal(t, test.isFinal, isFinal, name)
+		if isFinal {
+			require.Len(t, route.GetRelays(), 3, name)
+			require.Zero(t, protocol.CountLaterChanges(route, record), name)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package issuer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+)
+
+const (
+	// maxCheckedStreams bounds the streams whose relays are asked for their heads at once.
+	maxCheckedStreams = 64
+	headTimeout       = subscribercore.DefaultConnectTimeout
+)
+
+// checkExpiredRates learns from the relays whether the publishers that no longer confirm their rates have stopped, until
+// ctx ends. Their deliveries would otherwise dilute every loss on those relays. It needs no ledger, since a publisher
+// may also resume without one.
+func (i *Issuer) checkExpiredRates(ctx context.Context) {
+	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
+		if tick%traffic.ReadTicks != 1 {
+			continue
+		}
+		var checks errgroup.Group
+		checks.SetLimit(maxCheckedStreams)
+		for _, route := range i.audiences.listExpiredRoutes(i.getRoutes().Routes) {
+			checks.Go(func() error {
+				i.audiences.setPublisherStopped(protocol.StreamID(route.GetStreamId()), i.hasPublisherStopped(ctx, route))
+				return nil
+			})
+		}
+		_ = checks.Wait() // No check returns an error.
+	}
+}
+
+// hasPublisherStopped requires answers from a majority, because a relay can conceal a recent frame but not forge one.
+func (i *Issuer) hasPublisherStopped(ctx context.Context, route *apiv1.StreamRoute) bool {
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	var stoppedCount atomic.Int64
+	var isRunning atomic.Bool
+	askedAt := i.config.View.Now()
+	for _, relay := range route.GetRelays() {
+		if relay.GetRelayId() == 0 {
+			continue
+		}
+		requests.Go(func() {
+			if signedAt, err := i.fetchSigningTime(ctx, route, relay); err != nil {
+				i.config.Logger.Debug("a relay shows no head", "stream", route.GetStreamId(), "error", err)
+			} else if wire.IsPublisherStopped(askedAt, signedAt, i.epochLength) {
+				stoppedCount.Add(1)
+			} else {
+				isRunning.Store(true)
+			}
+		})
+	}
+	requests.Wait()
+	return !isRunning.Load() && int(stoppedCount.Load()) > protocol.CountRelays(route)/2
+}
+
+// fetchSigningTime returns the publish time of the relay's last frame, or the start of Unix time if it has none.
+func (i *Issuer) fetchSigningTime(ctx context.Context, route *apiv1.StreamRoute, relay *apiv1.RelayEndpoint) (time.Time, error) {
+	key := identity.GenerateKey()
+	connection, ack, err := relayclient.Subscribe(ctx, i.config.Dial, relay, i.network, key, &apiv1.Subscribe{
+		Ticket: ticket.NewStream(i.network, route).Issue(i.config.ServiceKey, 0, key.Public(), i.getTime().Add(headTimeout+minTicketLifetime)),
+		Mode:   &apiv1.SetMode{Start: apiv1.Start_START_REPAIR_ONLY},
+	})
+	if err != nil {
+		return time.Time{}, err
+	}
+	connection.Close()
+	header, err := wire.NewRouteVerifier(i.network, route, route.GetPreviousPublisherKey()).VerifyProof(ack.GetHeadProof())
+	if err != nil {
+		return time.Time{}, fmt.Errorf("head proof of relay %d: %w", relay.GetRelayId(), err)
+	}
+	return header.GetPublishTime(), nil
+}
+
+// listExpiredRoutes leaves out the streams without subscribers, whose rates weigh nothing.
+func (t *audienceTable) listExpiredRoutes(routes map[protocol.StreamID]*apiv1.StreamRoute) (expired []*apiv1.StreamRoute) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for stream, figures := range t.reported {
+		if figures.expiredRate > 0 && routes[stream] != nil && slices.ContainsFunc(figures.subscriberCounts, func(count uint32) bool { return count > 0 }) {
+			expired = append(expired, routes[stream])
+		}
+	}
+	return expired
+}
+
+// setPublisherStopped does nothing if the publisher has confirmed a rate meanwhile.
+func (t *audienceTable) setPublisherStopped(stream protocol.StreamID, isStopped bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if figures := t.reported[stream]; figures.expiredRate > 0 {
+		if figures.messagesPerEpoch = figures.expiredRate; isStopped {
+			figures.messagesPerEpoch = 0
+		}
+		t.reported[stream] = figures
+	}
+}

@@ -1,0 +1,101 @@
+package issuer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+)
+
+// routeTable is one immutable snapshot of the sponsor's view, indexed by stream name.
+type routeTable struct {
+	*view.Snapshot
+	streamsByName map[string]protocol.StreamID
+	publisherKeys map[identity.PublicKey]bool
+	issuerIndex   int
+}
+
+func hasSponsor(snapshot *view.Snapshot) bool { return snapshot.GetOwnSponsor() != nil }
+
+func (r *routeTable) getIssuerAddresses() []string {
+	return r.GetOwnSponsor().GetServices().GetIssuerAddresses()
+}
+
+func (r *routeTable) getHomeIndex(stream protocol.StreamID) int {
+	return int(stream) % max(1, len(r.getIssuerAddresses()))
+}
+
+// isHome reports whether stream is open, and its subscribers use this issuer when they can.
+func (r *routeTable) isHome(stream protocol.StreamID) bool {
+	return r.Routes[stream] != nil && len(r.getIssuerAddresses()) > 0 && r.getHomeIndex(stream) == r.issuerIndex
+}
+
+// reportsAudience reports whether stream is open, and the ledger counts this issuer's subscribers of it. Before rules 3
+// a report would replace the home issuer's.
+func (r *routeTable) reportsAudience(stream protocol.StreamID) bool {
+	return r.isHome(stream) || r.Routes[stream] != nil && r.issuerIndex < len(r.getIssuerAddresses()) && r.Status.GetRulesVersion() >= 3
+}
+
+// getRoutes returns the table of the view's latest snapshot.
+func (i *Issuer) getRoutes() *routeTable {
+	if routes := i.routes.Load(); routes.Snapshot == i.config.View.GetSnapshot() {
+		return routes
+	}
+	i.routesMutex.Lock()
+	defer i.routesMutex.Unlock()
+	previous := i.routes.Load()
+	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, publisherKeys: previous.publisherKeys, issuerIndex: i.config.ShardIndex}
+	if changed, removed := routes.DiffRoutes(previous.Snapshot); len(changed)+len(removed) > 0 {
+		routes.streamsByName = maps.Clone(previous.streamsByName)
+		for _, stream := range removed {
+			delete(routes.streamsByName, previous.Routes[stream].GetName())
+			i.recordClosure(&closedStream{id: stream, route: previous.Routes[stream]})
+		}
+		for _, route := range changed {
+			routes.streamsByName[route.GetName()] = protocol.StreamID(route.GetStreamId())
+		}
+		routes.publisherKeys = map[identity.PublicKey]bool{}
+		for _, route := range routes.Routes {
+			if key, err := identity.NewPublicKey(route.GetPublisherKey()); err == nil {
+				routes.publisherKeys[key] = true
+			}
+		}
+	}
+	i.routes.Store(routes)
+	return routes
+}
+
+// findRoute distinguishes a stream that does not exist from one that the view has yet to receive.
+func (i *Issuer) findRoute(ctx context.Context, routes *routeTable, name string) (*apiv1.StreamRoute, error) {
+	// After a restore of the ledger, the ID may belong to a stream of another name.
+	if route := routes.Routes[routes.streamsByName[name]]; route != nil && route.GetName() == name {
+		return route, nil
+	}
+	if sponsor := routes.GetOwnSponsor(); sponsor != nil && i.auditors.ledgerQueries.Allow() {
+		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		defer cancel()
+		stream, err := i.config.Ledger.GetStreamByName(ctx, protocol.SponsorID(sponsor.GetId()), name)
+		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalidRequest) ||
+			(err == nil && stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN) {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("sponsor %q has no open stream %q", sponsor.GetName(), name))
+		}
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("stream %q is not in this issuer's view of the ledger", name))
+}
+
+// findTicketRoute returns the route of the stream that held names.
+func (i *Issuer) findTicketRoute(held *apiv1.Ticket) (*apiv1.StreamRoute, error) {
+	route := i.getRoutes().Routes[protocol.StreamID(held.GetStreamId())]
+	if route == nil {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the sponsor has no open stream %d", held.GetStreamId()))
+	}
+	return route, nil
+}

@@ -1,0 +1,69 @@
+package issuerclient
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+)
+
+// callConcurrently makes 100 calls whose answer takes latency, and returns their first error.
+func callConcurrently(t *testing.T, latency time.Duration) error {
+	pool := NewPool(nil)
+	var startedCount atomic.Int32
+	var calls errgroup.Group
+	for range 100 {
+		calls.Go(func() error {
+			_, err := Call(t.Context(), pool, Issuer{Address: "issuer.invalid:1"}, func(_ apiv1connect.IssuerServiceClient, ctx context.Context, request *int) (*int, error) {
+				startedCount.Add(1)
+				return request, retry.Sleep(ctx, latency)
+			}, nil)
+			return err
+		})
+	}
+	synctest.Wait()
+	require.EqualValues(t, maxRequestsInFlight, startedCount.Load())
+	return calls.Wait()
+}
+
+func TestCallsWaitOutsideTheirTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, callConcurrently(t, requestTimeout/2)) })
+}
+
+func TestDeadIssuerCostsAllWaitingCallsOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		require.ErrorIs(t, callConcurrently(t, time.Hour), context.DeadlineExceeded)
+		require.Equal(t, requestTimeout, time.Since(startedAt))
+	})
+}
+
+func TestTrustAcceptsOnlyThePinnedKeyOrACurrentEndorsement(t *testing.T) {
+	sponsorKey, serviceKey, otherKey := identity.GenerateKey(), identity.GenerateKey(), identity.GenerateKey()
+	verify := func(issuerKey, endorser, endorsed identity.PrivateKey, serial uint64) error {
+		certificate, err := transport.NewCertificate(issuerKey, NewEndorsementURI(ticket.EndorseServiceKey(endorser, protocol.NetworkID{}, endorsed.Public(), serial)))
+		require.NoError(t, err)
+		parsed, err := x509.ParseCertificate(certificate.Certificate[0])
+		require.NoError(t, err)
+		trust := Trust{ServiceKey: serviceKey.Public(), SponsorKey: sponsorKey.Public(), MinSerial: 5}
+		return trust.verifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{parsed}})
+	}
+	require.NoError(t, verify(serviceKey, otherKey, otherKey, 0))
+	require.NoError(t, verify(otherKey, sponsorKey, otherKey, 6))
+	require.ErrorIs(t, verify(otherKey, sponsorKey, otherKey, 4), ErrUntrusted, "a replaced key")
+	require.ErrorIs(t, verify(otherKey, otherKey, otherKey, 6), ErrUntrusted, "a self-endorsed key")
+	require.ErrorIs(t, verify(otherKey, sponsorKey, serviceKey, 6), ErrUntrusted, "a copied endorsement")
+}

@@ -1,0 +1,131 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+const (
+	// maxUnacknowledgedBytes keeps a fast publisher's window open between two maintenance intervals.
+	maxUnacknowledgedBytes = 256 << 10
+	// maxStreamsPerAck keeps an Ack with proofs within wire.MaxBodySize.
+	maxStreamsPerAck = 128
+	// maxPendingAcks bounds the memory of a link that names arbitrary streams and does not read.
+	maxPendingAcks = 64 * wire.MaxStreamsPerAttach
+)
+
+// ackDetail is a set of additions to a stream's next acknowledgement.
+type ackDetail uint8
+
+const (
+	ackPlain     ackDetail = 0
+	ackWithProof ackDetail = 1 << iota
+	ackInvalidSignature
+)
+
+func (l *publisherLink) checkPendingAckCount() error {
+	if len(l.pendingAcks) > maxPendingAcks {
+		return errUnreadAnswers
+	}
+	return nil
+}
+
+// postAck may be called on any goroutine. The link's next Ack lists the stream, whatever causes it: a separate one could
+// follow the refusal of a later frame, and appear to withdraw it.
+func (l *publisherLink) postAck(id protocol.StreamID) {
+	l.postedMutex.Lock()
+	l.postedAcks = append(l.postedAcks, id)
+	l.postedMutex.Unlock()
+	l.shard.Post(l.sendAck)
+}
+
+func (l *publisherLink) collectPostedAcks() {
+	l.postedMutex.Lock()
+	defer l.postedMutex.Unlock()
+	for _, id := range l.postedAcks {
+		l.pendingAcks[id] |= ackPlain
+	}
+	l.postedAcks = nil
+}
+
+// sendAck sends the pending acknowledgements and then the pending Pongs. They wait while the socket is blocked.
+func (l *publisherLink) sendAck() {
+	l.collectPostedAcks()
+	if len(l.pendingAcks)+len(l.pendingPongs) == 0 || l.socket.IsBlocked() {
+		return
+	}
+	var output []byte
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(l.pendingAcks)), maxStreamsPerAck) {
+		ack := apiv1.Ack{TimeMs: l.shard.server.config.Now().UnixMilli()}
+		for _, id := range ids {
+			if streamAck := l.newStreamAck(id, l.pendingAcks[id]); streamAck != nil {
+				ack.Streams = append(ack.Streams, streamAck)
+				delete(l.pendingAcks, id)
+			}
+		}
+		if len(ack.Streams) > 0 {
+			output = append(output, wire.EncodeControl(wire.TypeAck, &ack)...)
+		}
+	}
+	for _, nonce := range l.pendingPongs {
+		output = append(output, wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: nonce})...)
+	}
+	if l.pendingPongs, l.unacknowledgedBytes = l.pendingPongs[:0], 0; len(output) > 0 {
+		l.sendFrames(output)
+	}
+}
+
+// newStreamAck returns nil until the run file has the stream's run, or its write is overdue.
+func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *apiv1.StreamAck {
+	ack := &apiv1.StreamAck{StreamId: uint32(id)}
+	st, err := l.shard.server.getStream(id)
+	if err == nil {
+		st.mutex.Lock()
+		defer st.mutex.Unlock()
+	}
+	switch {
+	case err != nil || st.isClosed:
+		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
+		if err == nil && st.route.Load().publisherKey == l.key && !st.mayHaveForgotten {
+			ack.HeadProof = st.log.ProveRun()
+		}
+	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
+		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
+	default:
+		ack.Head, ack.GapEnd, ack.ForkEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd()), new(uint64(st.log.GetForkEnd()))
+		if runFile := &l.shard.server.runFile; !st.isRunStoredLocked() {
+			if runFile.requestWrite(); !runFile.isOverdue.Load() {
+				return nil
+			}
+			if st.stored.run != st.log.GetRun() { // After a crash the relay would deny this run, so it confirms nothing.
+				ack.GapEnd, st.isConfirmationWithheld = ack.Head, true
+			}
+		}
+		ack.Stalled, ack.Backpressure, ack.Witness, ack.MayHaveForgotten = st.isStalled, st.laggingCount > 0, st.isWitness, st.mayHaveForgotten
+		needsProof := detail&ackWithProof != 0 || st.publisher != l
+		if needsProof {
+			ack.HeadProof = st.log.ProveRun()
+		}
+		current := st.route.Load()
+		if needsProof || st.statedRouteVersion != current.GetRouteVersion() {
+			ack.RouteVersion, ack.RelayIds = current.GetRouteVersion(), current.listRelayIDs()
+		}
+		if st.publisher == l {
+			st.statedRouteVersion = current.GetRouteVersion()
+		}
+	}
+	return ack
+}
+
+func (r *route) listRelayIDs() (ids []uint32) {
+	for _, endpoint := range r.GetRelays() {
+		if endpoint.GetRelayId() != 0 {
+			ids = append(ids, endpoint.GetRelayId())
+		}
+	}
+	return ids
+}

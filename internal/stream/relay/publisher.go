@@ -1,0 +1,262 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+const (
+	// A link is pinged after a silence of minPingSilence and of pingSilenceFactor mean intervals between its
+	// frames. Steady traffic rarely pauses that long, so liveness checks add almost no packets.
+	minPingSilence    = time.Second
+	pingSilenceFactor = 8
+	// pongTimeout is how long a pinged link may stay silent before its streams are declared stalled.
+	pongTimeout = 2 * time.Second
+	// maxLinksPerStream leaves room for a publisher's standbys and half-open connections.
+	maxLinksPerStream = 16
+)
+
+// publisherLink is the role of a publisher's connection.
+type publisherLink struct {
+	*connection
+	key         identity.PublicKey
+	firstAttach wire.Frame
+	// admitter is the stream whose links include this one.
+	admitter *stream
+	// pendingAcks has the streams that the next Ack lists.
+	pendingAcks         map[protocol.StreamID]ackDetail
+	unacknowledgedBytes int
+	// pendingPongs has the nonces of the unanswered Pings.
+	pendingPongs []uint64
+	// postedMutex guards postedAcks, which other goroutines have added for pendingAcks.
+	postedMutex sync.Mutex
+	postedAcks  []protocol.StreamID
+
+	// authorizedAt is the time of the last frame for a stream of key.
+	receivedAt, authorizedAt time.Time
+	// meanInterval is a moving average of the time between reads.
+	meanInterval time.Duration
+	// pingedAt is zero unless a Ping is unanswered.
+	pingedAt time.Time
+	// isSuspect is read on any goroutine.
+	isSuspect atomic.Bool
+	// lateReceivedAtNs is when the link last delivered a late frame to a late log, as Unix time. It is read on any goroutine.
+	lateReceivedAtNs atomic.Int64
+}
+
+// receivedFrame is a signed frame that waits for the check of its signature.
+type receivedFrame struct {
+	stream *stream
+	header wire.Header
+	frame  wire.Frame
+}
+
+func newPublisherLink(c *connection, key identity.PublicKey, attach wire.Frame) (role, error) {
+	return &publisherLink{
+		connection: c, key: key, firstAttach: attach, pendingAcks: make(map[protocol.StreamID]ackDetail),
+		receivedAt: c.shard.server.config.Now(), meanInterval: minPingSilence,
+	}, nil
+}
+
+// start keeps no link whose key has no stream here, because anyone can make a key.
+func (l *publisherLink) start() error {
+	if err := decodeAndHandle(l.firstAttach, l.attachStreams); err != nil {
+		return err
+	}
+	if l.firstAttach = nil; l.admitter == nil {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay carries none of the attached streams for publisher key %s", l.key)
+	}
+	l.recordAuthorization()
+	l.quota.RemoveLimit()
+	l.shard.publishers[l] = struct{}{}
+	return nil
+}
+
+func (l *publisherLink) stop() {
+	if l.admitter == nil {
+		return
+	}
+	delete(l.shard.publishers, l)
+	now := l.shard.server.config.Now()
+	for _, st := range l.shard.server.listStreams() {
+		st.mutex.Lock()
+		st.links = slices.DeleteFunc(st.links, func(link *publisherLink) bool { return link == l })
+		if st.publisher == l {
+			st.publisher = nil
+			st.updateStatusLocked(now)
+		}
+		st.mutex.Unlock()
+	}
+}
+
+func (l *publisherLink) handleWritable() { l.sendAck() }
+
+func (l *publisherLink) handleFrames(frames []wire.Frame) error {
+	now := l.shard.server.config.Now()
+	l.meanInterval += (now.Sub(l.receivedAt) - l.meanInterval) / 4
+	l.receivedAt, l.pingedAt = now, time.Time{}
+	l.isSuspect.Store(false)
+	for len(frames) > 0 {
+		signedCount := slices.IndexFunc(frames, func(frame wire.Frame) bool { return !frame.Type().IsSigned() })
+		if signedCount < 0 {
+			return l.receiveSignedFrames(frames)
+		}
+		if err := l.receiveSignedFrames(frames[:signedCount]); err != nil {
+			return err
+		}
+		if err := l.handleControlFrame(frames[signedCount]); err != nil {
+			return err
+		}
+		frames = frames[signedCount+1:]
+	}
+	return nil
+}
+
+func (l *publisherLink) handleControlFrame(frame wire.Frame) error {
+	switch frame.Type() {
+	case wire.TypeAttach:
+		return decodeAndHandle(frame, l.attachStreams)
+	case wire.TypePing:
+		return decodeAndHandle(frame, l.answerPing)
+	case wire.TypePong:
+		return nil
+	default:
+		return newUnexpectedFrameError(frame)
+	}
+}
+
+func (l *publisherLink) answerPing(ping *apiv1.Ping) error {
+	if len(l.pendingPongs) >= maxQueuedFrames {
+		return errUnreadAnswers
+	}
+	l.pendingPongs = append(l.pendingPongs, ping.GetNonce())
+	l.sendAck()
+	return nil
+}
+
+func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
+	if count := len(attach.GetStreamIds()) + len(attach.GetAcknowledgedClaimStreamIds()); count > wire.MaxStreamsPerAttach {
+		return fmt.Errorf("%w: Attach has %d streams, limit is %d", wire.ErrMalformedFrame, count, wire.MaxStreamsPerAttach)
+	}
+	for _, id := range attach.GetStreamIds() {
+		l.pendingAcks[protocol.StreamID(id)] |= ackWithProof
+		if st := l.authorizeStream(protocol.StreamID(id)); st != nil && l.admitter == nil {
+			l.admitter = st
+			st.admitLink(l)
+		}
+	}
+	for _, id := range attach.GetAcknowledgedClaimStreamIds() {
+		if st := l.authorizeStream(protocol.StreamID(id)); st != nil {
+			st.adoptSupersededRun(l)
+		}
+	}
+	l.sendAck()
+	return l.checkPendingAckCount()
+}
+
+// authorizeStream returns nil unless the link's key publishes the stream, and otherwise keeps the link open.
+func (l *publisherLink) authorizeStream(id protocol.StreamID) *stream {
+	st, _ := l.shard.server.getStream(id) // The Ack reports a missing stream.
+	if st == nil || st.route.Load().publisherKey != l.key {
+		return nil
+	}
+	l.authorizedAt = l.receivedAt
+	return st
+}
+
+// admitLink closes the oldest idle link past the limit, so that no dead connection blocks a live one.
+func (st *stream) admitLink(added *publisherLink) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.links = append(st.links, added); len(st.links) > maxLinksPerStream {
+		index := slices.IndexFunc(st.links, func(link *publisherLink) bool { return link != st.publisher })
+		st.links[index].postClose(errReplaced)
+		st.links = slices.Delete(st.links, index, index+1)
+	}
+}
+
+// receiveSignedFrames verifies the frames of one read together. Forwarding an invalid one would be the relay's fault,
+// even though TLS shows that the publisher sent it.
+func (l *publisherLink) receiveSignedFrames(frames []wire.Frame) error {
+	sh := l.shard
+	received := sh.receivedFrames[:0]
+	defer func() {
+		clear(received)
+		sh.receivedFrames = received
+	}()
+	for _, frame := range frames {
+		header, err := frame.DecodeHeader()
+		if err != nil {
+			return err
+		}
+		l.pendingAcks[header.Stream] |= ackPlain
+		l.unacknowledgedBytes += len(frame)
+		if st := l.authorizeStream(header.Stream); st != nil {
+			received = append(received, receivedFrame{st, header, frame})
+		}
+	}
+	for _, item := range received {
+		item.stream.route.Load().verifier.AddToBatch(sh.signatures, item.frame)
+	}
+	isAckDue := l.unacknowledgedBytes >= maxUnacknowledgedBytes
+	for index, isValid := range sh.signatures.Verify() {
+		detail := ackInvalidSignature
+		if isValid {
+			detail = l.appendFrame(received[index])
+		} else {
+			sh.counters.InvalidFrameCount++
+		}
+		if detail != ackPlain {
+			l.pendingAcks[received[index].stream.id] |= detail
+			isAckDue = true
+		}
+	}
+	if isAckDue {
+		l.sendAck()
+	}
+	return l.checkPendingAckCount()
+}
+
+func (l *publisherLink) appendFrame(verified receivedFrame) ackDetail {
+	st := verified.stream
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.isClosed || st.route.Load().publisherKey != l.key {
+		return ackPlain
+	}
+	previousRun, previousPublisher := st.log.GetRun(), st.publisher
+	outcome := st.appendFrameLocked(verified.header, verified.frame, l, l.receivedAt)
+	st.lateLink.recordPublisherFrame(st.route.Load(), verified.header, outcome, l.receivedAt)
+	if st.lateLink.isLogLate && st.lateLink.lateReceivedAt.Equal(l.receivedAt) {
+		l.lateReceivedAtNs.Store(l.receivedAt.UnixNano())
+	}
+	if verified.header.GetRun() != previousRun || previousPublisher != l || verified.header.Type == wire.TypeRunEnd {
+		return ackWithProof
+	}
+	return ackPlain
+}
+
+// checkLiveness pings a link that has gone silent, and marks it suspect when no frame follows.
+func (l *publisherLink) checkLiveness(now time.Time) {
+	if !l.pingedAt.IsZero() {
+		l.isSuspect.Store(now.Sub(l.pingedAt) > pongTimeout)
+	} else if now.Sub(l.receivedAt) > max(minPingSilence, pingSilenceFactor*l.meanInterval) {
+		l.pingedAt = now
+		l.sendControl(wire.TypePing, &apiv1.Ping{})
+	}
+}
+
+func (l *publisherLink) checkTimeouts(now time.Time) error {
+	if timeout := l.shard.server.config.getPublisherTimeout(); now.Sub(l.authorizedAt) > timeout {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "no frame for a stream of publisher key %s in %s", l.key, timeout)
+	}
+	return nil
+}

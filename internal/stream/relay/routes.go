@@ -1,0 +1,253 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+// route is an immutable StreamRoute with its keys decoded.
+type route struct {
+	*apiv1.StreamRoute
+	publisherKey, serviceKey identity.PublicKey
+	// verifier accepts only publisherKey, because a replaced key may have leaked. backlogVerifier accepts that one too.
+	verifier, backlogVerifier *wire.Verifier
+	earlierKeys               wire.EarlierKeys
+	// tickets accepts only serviceKey.
+	tickets ticket.Stream
+	// The connections that previousServiceKey admitted stay open until previousServiceKeyExpiry.
+	previousServiceKey       identity.PublicKey
+	previousServiceKeyExpiry time.Time
+}
+
+func (s *Server) decodeRoute(encoded *apiv1.StreamRoute) (*route, error) {
+	publisherKey, publisherErr := identity.NewPublicKey(encoded.GetPublisherKey())
+	serviceKey, serviceErr := identity.NewPublicKey(encoded.GetServiceKey())
+	if err := errors.Join(publisherErr, serviceErr); err != nil {
+		return nil, err
+	}
+	r := &route{StreamRoute: encoded, publisherKey: publisherKey, serviceKey: serviceKey, tickets: ticket.NewStream(s.config.Network, encoded)}
+	previousPublisherKey, _ := identity.NewPublicKey(encoded.GetPreviousPublisherKey()) // An absent key is zero.
+	r.verifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, identity.PublicKey{})
+	r.backlogVerifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, previousPublisherKey)
+	r.earlierKeys = wire.NewEarlierKeys(s.config.Network, r.tickets.Scope, r.tickets.ID, encoded.GetEarlierPublisherKeys())
+	r.previousServiceKey, _ = identity.NewPublicKey(encoded.GetPreviousServiceKey())
+	return r, nil
+}
+
+func (r *route) findRelay(nodeKey identity.PublicKey) *apiv1.RelayEndpoint {
+	index := slices.IndexFunc(r.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), nodeKey[:]) })
+	if index < 0 {
+		return nil
+	}
+	return r.GetRelays()[index]
+}
+
+func (r *route) getDeadline() time.Duration {
+	return time.Duration(r.GetDeadlineMs()) * time.Millisecond
+}
+
+// authorizePeer admits the stream's relays and its sponsor's service key.
+func (r *route) authorizePeer(key identity.PublicKey) error {
+	if r.findRelay(key) == nil && key != r.serviceKey {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "key %s is not a relay of stream %d", key, r.GetStreamId())
+	}
+	return nil
+}
+
+// access is what a verified ticket grants.
+type access struct {
+	subscriberKey, serviceKey identity.PublicKey
+	slot                      protocol.Slot
+	expiry                    time.Time
+	isReserve                 bool
+	batchLimit, relayID       uint32
+}
+
+func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
+	granted := access{serviceKey: r.serviceKey, isReserve: shown.GetReserve(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
+	granted.batchLimit, granted.relayID = shown.GetBatchLimit(), shown.GetRelayId()
+	var err error
+	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && r.previousServiceKey != (identity.PublicKey{}) {
+		previous := r.tickets
+		granted.serviceKey, previous.ServiceKeys = r.previousServiceKey, []identity.PublicKey{r.previousServiceKey}
+		if key, previousErr := previous.Authenticate(shown); previousErr == nil {
+			granted.subscriberKey, err = key, nil
+		}
+	}
+	if err != nil {
+		return access{}, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
+	}
+	return granted, r.checkAccess(granted, now)
+}
+
+func (r *route) checkAccess(granted access, now time.Time) error {
+	switch {
+	case !now.Before(granted.expiry):
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "ticket expired at %s", granted.expiry.UTC().Format(time.RFC3339))
+	case granted.serviceKey == r.serviceKey, granted.serviceKey == r.previousServiceKey && now.Before(r.previousServiceKeyExpiry):
+		return nil
+	default:
+		return newReplacedKeyRefusal(granted)
+	}
+}
+
+func newReplacedKeyRefusal(granted access) error {
+	return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "service key %s of the ticket has been replaced", granted.serviceKey)
+}
+
+// verifyReceipt returns the subscriber key.
+func (r *route) verifyReceipt(receipt *apiv1.Receipt, now time.Time) (identity.PublicKey, error) {
+	tickets := r.tickets
+	if now.Before(r.previousServiceKeyExpiry) {
+		tickets.ServiceKeys = []identity.PublicKey{r.serviceKey, r.previousServiceKey}
+	}
+	return tickets.VerifyReceipt(receipt, protocol.NewTimestamp(now))
+}
+
+// SetRoutes replaces the set of streams that the relay carries, and ignores routes that do not list its node key.
+// A stream that is gone drains: its subscribers get everything that the relay has, and are then told to move.
+// The caller must not modify the routes afterward.
+func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) { s.applyRoutes(routes, true) }
+
+// SetCachedRoutes is SetRoutes for routes from the relay's disk, which may lack streams that it has carried since.
+func (s *Server) SetCachedRoutes(routes []*apiv1.StreamRoute) { s.applyRoutes(routes, false) }
+
+func (s *Server) applyRoutes(routes []*apiv1.StreamRoute, isFromLedger bool) {
+	now := s.config.Now()
+	assigned := make(map[protocol.StreamID]*route, len(routes))
+	var declaredCapacity uint32
+	for _, encoded := range routes {
+		if r, err := s.decodeRoute(encoded); err != nil {
+			s.config.Logger.Warn("ignoring route with an invalid key", "stream", encoded.GetStreamId(), "error", err)
+		} else if own := r.findRelay(s.nodeKey); own != nil {
+			assigned[r.tickets.ID], declaredCapacity = r, max(declaredCapacity, own.GetCapacity())
+		}
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.declaredCapacity = int(protocol.GetRelayCapacity(declaredCapacity))
+	for id, st := range s.streams {
+		if r := assigned[id]; r != nil && !st.canContinue(r) {
+			s.removeStreamLocked(st, now)
+			s.streams[id] = st.newSuccessor(r, now)
+		} else {
+			st.setRoute(r, now)
+		}
+	}
+	for id, r := range assigned {
+		if s.streams[id] == nil {
+			s.streams[id] = s.restoreStreamLocked(r, now)
+		}
+	}
+	if !s.hasRoutes {
+		s.startStoredExchangesLocked()
+	}
+	s.hasRoutes, s.runFile.isComplete = true, s.runFile.isComplete || isFromLedger
+	s.runFile.requestWrite()
+}
+
+// setRoute starts to drain the stream when updated is nil. Subscriptions and history outlast a change of keys.
+func (st *stream) setRoute(updated *route, now time.Time) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if updated == nil {
+		if st.unassignedAt.IsZero() {
+			st.unassignedAt = now
+		}
+		st.closureNoticeAt = 0
+		return
+	}
+	current := st.route.Load()
+	if updated.previousServiceKey == current.previousServiceKey {
+		updated.previousServiceKeyExpiry = current.previousServiceKeyExpiry
+	} else {
+		updated.previousServiceKeyExpiry = now.Add(st.server.config.getRenewalTimeout())
+	}
+	for _, peer := range current.GetRelays() { // A peer that has left cannot show what it confirmed.
+		if key, err := identity.NewPublicKey(peer.GetNodeKey()); err == nil && updated.findRelay(key) == nil {
+			st.hasHeardPublisher, st.isWitness = false, false
+		}
+	}
+	if st.isClosed && st.closureNoticeAt == 0 {
+		st.hasHeardPublisher, st.isWitness, st.maxRelayCount = false, false, 0
+	} else if st.maxRelayCount > 0 {
+		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
+	}
+	st.isHeadRestored = st.isHeadRestored || !st.unassignedAt.IsZero()
+	st.route.Store(updated)
+	if updated.mayHaveOtherRelays(current) {
+		st.requestExchangeLocked()
+	}
+	if st.closureNoticeAt == 0 {
+		st.unassignedAt, st.isClosed = time.Time{}, false
+	}
+	if updated.publisherKey != current.publisherKey {
+		st.replacePublisherKeyLocked()
+		st.recordBacklogLocked(now) // Each subscriber discards the new key's batches until its next grant.
+	}
+}
+
+func (s *Server) removeExpiredStream(st *stream, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Every writer of unassignedAt holds Server.mutex.
+	if s.streams[st.id] == st && !st.unassignedAt.IsZero() {
+		s.removeStreamLocked(st, now)
+	}
+}
+
+// removeStreamLocked frees the history. Each feed closes itself at its next check.
+func (s *Server) removeStreamLocked(st *stream, now time.Time) {
+	delete(s.streams, st.id)
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	st.isRemoved.Store(true)
+	st.isClosed = true
+	st.follower.cancelAll()
+	st.dismissPublisherLocked()
+	st.trimLogLocked(now)
+	st.scheduleFanOutsLocked()
+}
+
+func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	st := s.streams[id]
+	if st == nil {
+		return nil, &refusal{
+			code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay does not carry stream %d", id),
+			branchProofs: s.runFile.loaded[id].listProofs(), isHeadUncertain: true,
+		}
+	}
+	return st, nil
+}
+
+func (st *stream) newClosedRefusal() error {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	branchProofs := st.branches.listProofs()
+	if !st.log.IsHeadProven() {
+		branchProofs = append(branchProofs, st.log.ProveRun())
+	}
+	return &refusal{
+		code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id),
+		headProof: st.log.ProveHead(), branchProofs: branchProofs, isHeadUncertain: !st.isHeadFinalLocked(), maxRelayCount: st.maxRelayCount,
+	}
+}
+
+// isHeadFinalLocked reports whether the relay's head counts toward the proof of the stream's end. A majority of the route
+// must then share a relay with every majority that may have confirmed a later message.
+func (st *stream) isHeadFinalLocked() bool {
+	relayCount := protocol.CountRelays(st.route.Load().StreamRoute)
+	return st.maxRelayCount > 0 && st.log.IsHeadProven() && protocol.HasCommonMajorityRelay(relayCount, st.maxRelayCount)
+}

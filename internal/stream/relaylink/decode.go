@@ -1,0 +1,165 @@
+package relaylink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+)
+
+// idleInterval is the wait for a frame after which a link counts as idle.
+const idleInterval = time.Second
+
+func (l *Link) subscribe(ctx context.Context) {
+	config, subscribe := l.config, relayclient.Subscribe
+	if config.UseWebSocket {
+		subscribe = relayclient.SubscribeWebSocket
+	}
+	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
+		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), HeadProof: config.RunProof, Redundant: config.IsRedundant})
+	if err != nil {
+		l.emitClosed(ctx, err)
+		return
+	}
+	context.AfterFunc(ctx, connection.Close)
+	l.setConnection(connection)
+	l.emitAck(ack)
+	go l.readEvents(ctx)
+}
+
+// readEvents passes on every frame. An idle link continues on a new goroutine, because a handshake or a signature check
+// leaves a stack four times as large as the wait needs.
+func (l *Link) readEvents(ctx context.Context) {
+	for isIdle := false; !isIdle || l.connection.HasFrame(); {
+		waitingSince := time.Now()
+		frame, readErr := l.connection.ReadFrame()
+		isIdle = isIdle || time.Since(waitingSince) >= idleInterval
+		err := readErr
+		if err == nil {
+			err = l.handleFrame(frame)
+		}
+		if errors.Is(err, wire.ErrMalformedFrame) || errors.Is(err, wire.ErrInvalidSignature) {
+			l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
+		}
+		if readErr != nil {
+			l.emitClosed(ctx, readErr)
+			return
+		}
+	}
+	l.connection.ReleaseBuffer()
+	go l.readEvents(ctx)
+}
+
+func (l *Link) emitClosed(ctx context.Context, cause error) {
+	l.cancel(cause)
+	event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
+	if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
+		header, err := l.config.Verifier.VerifyProof(closeError.HeadProof)
+		event.Header, event.IsUnassigned = header, closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
+		event.IsFinal, event.MaxRelayCount = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain, closeError.MaxRelayCount
+		event.Branches = verifyProofs(l.config.Verifier, l.config.EarlierKeys, closeError.BranchProofs...)
+	}
+	l.config.HandleEvent(event)
+}
+
+// emitAck passes on an invalid head proof as an absent one, followed by LinkInvalid.
+func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
+	header, err := l.config.Verifier.VerifyProof(ack.GetHeadProof())
+	event := subscribercore.LinkEvent{
+		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
+		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), HasInvalidProof: err != nil, IsUnauthenticated: !l.connection.IsAuthenticated(),
+		Branches: verifyProofs(l.config.Verifier, l.config.EarlierKeys, ack.GetBranchProofs()...),
+	}
+	if batches := verifyProofs(l.config.Verifier, nil, ack.GetAfterProof()); len(batches) > 0 {
+		event.AfterBatch = &batches[0]
+	}
+	l.config.HandleEvent(event)
+	if err != nil {
+		l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
+	}
+}
+
+func (l *Link) handleFrame(frame wire.Frame) error {
+	switch frame.Type() {
+	case wire.TypeSubscribeAck:
+		var ack apiv1.SubscribeAck
+		if err := frame.DecodeControl(&ack); err != nil {
+			return err
+		}
+		l.emitAck(&ack)
+	case wire.TypePing:
+		var ping apiv1.Ping
+		if err := frame.DecodeControl(&ping); err != nil {
+			return err
+		}
+		l.sendControl(wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce()})
+	case wire.TypeProbe:
+		nonce, err := relayclient.DecodeProbe(frame)
+		if err != nil {
+			return err
+		}
+		if receipt := l.config.AnswerProbe(nonce); receipt != nil {
+			l.sendControl(wire.TypeReceipt, receipt)
+		}
+	default:
+		event, err := decodeEvent(frame, l.config.Verifier, l.config.EarlierKeys)
+		if err != nil {
+			return err
+		}
+		l.config.HandleEvent(event)
+	}
+	return nil
+}
+
+func decodeEvent(frame wire.Frame, verifier Verifier, earlierKeys wire.EarlierKeys) (event subscribercore.LinkEvent, err error) {
+	switch frame.Type() {
+	case wire.TypeBatch, wire.TypeHeartbeat, wire.TypeRunEnd:
+		event.Kind, event.Frame = subscribercore.LinkFrame, frame
+		event.Header, err = verifier.VerifyFrame(frame)
+	case wire.TypeRepairData:
+		event.Kind = subscribercore.LinkRepairData
+		if _, event.Frame, err = relayclient.DecodeRepairData(frame); err == nil {
+			event.Header, err = verifier.VerifyFrame(event.Frame)
+		}
+	case wire.TypeRepairEnd:
+		var end apiv1.RepairEnd
+		err = frame.DecodeControl(&end)
+		event.Kind, event.Head = subscribercore.LinkRepairEnd, protocol.Sequence(end.GetHead())
+	case wire.TypeGap:
+		var gap apiv1.Gap
+		err = frame.DecodeControl(&gap)
+		event.Kind, event.After, event.Until = subscribercore.LinkGap, protocol.Sequence(gap.GetAfterSequence()), protocol.Sequence(gap.GetUntilSequence())
+	case wire.TypeStatus:
+		var status apiv1.Status
+		err = frame.DecodeControl(&status)
+		event.Kind, event.IsStalled = subscribercore.LinkStatus, status.GetStalled()
+		event.Branches = verifyProofs(verifier, earlierKeys, status.GetBranchProof())
+	case wire.TypePong:
+		var pong apiv1.Pong
+		err = frame.DecodeControl(&pong)
+		event.Kind, event.Head = subscribercore.LinkPong, protocol.Sequence(pong.GetHead())
+	default:
+		err = fmt.Errorf("%w: unexpected type %d on a subscription", wire.ErrMalformedFrame, frame.Type())
+	}
+	return event, err
+}
+
+// verifyProofs omits an invalid proof without a fault, because the relay's view of the publisher key may differ.
+func verifyProofs(verifier Verifier, earlierKeys wire.EarlierKeys, proofs ...[]byte) (headers []wire.Header) {
+	for _, proof := range proofs[:min(len(proofs), wire.MaxBranchCount+1)] {
+		header, err := verifier.VerifyProof(proof)
+		if err != nil {
+			header, _ = earlierKeys.VerifyBranch(proof)
+		}
+		if header.RunID != 0 {
+			headers = append(headers, header)
+		}
+	}
+	return headers
+}

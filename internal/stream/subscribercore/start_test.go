@@ -1,0 +1,283 @@
+package subscribercore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
+)
+
+// hideBatches publishes two batches of source that reach none of the model's relays, and returns the last.
+func (m *model) hideBatches(source *run) wire.Header {
+	source.newHeader(m.now, wire.TypeBatch, 3)
+	return source.newHeader(m.now, wire.TypeBatch, 3)
+}
+
+func (m *model) requireOneGapAround(hidden wire.Header) {
+	m.t.Helper()
+	gaps := m.listActions(ActionGap)
+	require.Len(m.t, gaps, 1)
+	require.True(m.t, gaps[0].IsUncertain)
+	require.Less(m.t, gaps[0].After, hidden.FirstSequence)
+	require.GreaterOrEqual(m.t, gaps[0].Until, hidden.GetHead().Sequence)
+}
+
+func (m *model) restartEmptyRun() {
+	m.advance(time.Second)
+	m.stopPublisher(false)
+	m.advance(time.Second)
+	m.startSuccessorOfEmptyRun()
+}
+
+// startSuccessorOfEmptyRun publishes two batches of a run that bounds the uncertainty of the present one.
+func (m *model) startSuccessorOfEmptyRun() {
+	empty := m.run.next
+	m.run, m.isPublishing = startRun(int(empty.RunID)+1, empty.Previous, true), true
+	m.run.next.Previous.RunID = m.run.next.GetRun().EncodeUncertaintyEnd(empty.GetRun().Generation)
+	m.publishBatches(2, time.Second)
+}
+
+// requireLatestFromMajority subscribes with StartLatest. The first outdatedCount relays have missed the last run, and the
+// next frozenCount do not answer.
+func (m *model) requireLatestFromMajority(outdatedCount, frozenCount int) {
+	m.t.Helper()
+	m.publishBatches(1, time.Second)
+	m.stopPublisher(false)
+	for _, relay := range m.relays[:outdatedCount] {
+		relay.stalledAt = new(m.latest)
+	}
+	m.setBehaviors(m.relays[outdatedCount:][:frozenCount], behavior{isFrozen: true})
+	m.startPublisher(false)
+	m.publishBatches(1, time.Second)
+	m.stopPublisher(false)
+	m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+	m.advance(2 * deadline)
+	require.Equal(m.t, m.getHead()-1, m.listActions(ActionStart)[0].After)
+	m.requireNoGap()
+	require.Len(m.t, m.listActions(ActionDeliver), 1)
+	require.Zero(m.t, m.getLostCount())
+}
+
+func TestLatestIsFoundBesideEveryMinorityOfOutdatedRelays(t *testing.T) {
+	t.Parallel()
+	for relayCount := 1; relayCount <= maxRelayCount; relayCount++ {
+		newModel(t, 1, relayCount).requireLatestFromMajority((relayCount-1)/2, 0)
+	}
+}
+
+func TestLatestOnABusyStreamIsNoLossOfThePrimary(t *testing.T) {
+	t.Parallel()
+	for frozenCount := range 4 {
+		m := newModel(t, 1, 5)
+		m.publishBatches(20, fastInterval)
+		m.setBehaviors(m.relays[1:][:frozenCount], behavior{isFrozen: true})
+		m.core = NewSubscription(Config{Mode: Mode{Start: StartLatest}, Random: m.random.Float64})
+		m.sendRoute()
+		m.publishBatches(1000, fastInterval)
+		m.advance(2 * deadline)
+		m.requireNoGap()
+		require.Zero(t, m.core.GetCounters().RepairedMessages)
+		require.Zero(t, m.getLostCount())
+	}
+}
+
+// subscribeAboveHiddenRun subscribes in a standby's run, and returns a later batch of the superseded one. That batch is confirmed
+// under generation 3, which reaches none of the model's relays.
+func (m *model) subscribeAboveHiddenRun(config Config) (hidden wire.Header) {
+	m.publishBatches(1, time.Second)
+	superseded := new(*m.run)
+	m.startPublisher(true)
+	m.publishBatches(1, time.Second)
+	m.subscribe(config)
+	return m.hideBatches(superseded)
+}
+
+func (m *model) requireGapFromHeadAfterCrash() {
+	m.t.Helper()
+	m.publishBatches(1, time.Second)
+	head := m.getHead()
+	m.startPublisher(true)
+	m.advance(time.Second)
+	require.Equal(m.t, []Action{{Kind: ActionGap, After: head, Until: m.latest.FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
+}
+
+func TestStartScenarios(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *model){
+		"first_run_is_hidden": func(_ *testing.T, m *model) {
+			m.latest, m.isPublishing = wire.Header{}, false
+			m.subscribe(Config{})
+			hidden := m.hideBatches(new(*m.run))
+			m.startPublisher(true)
+			m.publishBatches(2, time.Second)
+			m.requireDelivery()
+			m.requireOneGapAround(hidden)
+		},
+		"start_beside_empty_relays": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.stopPublisher(false)
+			for _, relay := range m.relays[:3] {
+				relay.isEmpty, relay.retainedAfter = true, m.getHead()
+			}
+			m.subscribe(Config{})
+			m.advance(secondAckTimeout)
+			m.startPublisher(false)
+			m.publishBatches(1, deadline)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 1)
+		},
+		"crash_before_the_start_is_no_gap_after_an_empty_run": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.startPublisher(true)
+			m.subscribe(Config{})
+			m.restartEmptyRun()
+			m.requireNoGap()
+		},
+		"crash_is_one_gap_after_an_empty_run": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(new(*m.run))
+			m.startPublisher(true)
+			m.restartEmptyRun()
+			m.requireOneGapAround(hidden)
+		},
+		"crash_is_a_gap_after_an_unseen_empty_run": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(new(*m.run))
+			m.run = startRun(int(m.run.next.RunID)+1, m.run.next.Previous, true)
+			m.startSuccessorOfEmptyRun()
+			m.requireOneGapAround(hidden)
+		},
+		"latest_beside_restored_relays": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			outdated := m.latest
+			m.startPublisher(false)
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			for _, relay := range m.relays[:2] {
+				relay.isEmpty, relay.restored, relay.retainedAfter = true, outdated, m.getHead()
+			}
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(2 * deadline)
+			m.requireNoGap()
+			deliveries := m.listActions(ActionDeliver)
+			require.Len(t, deliveries, 1)
+			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead().Sequence)
+		},
+		"latest_beside_outdated_relays":            func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 0) },
+		"latest_beside_outdated_and_frozen_relays": func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 1) },
+		"start_in_minority_run": func(_ *testing.T, m *model) {
+			majorityRun := new(*m.run)
+			m.run = startRun(2, wire.Position{}, true)
+			m.run.next.RunID = m.run.next.RunID.GetMinorityID()
+			m.publishBatches(2, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(majorityRun)
+			m.publishBatches(2, time.Second)
+			require.Len(m.t, m.listActions(ActionDeliver), 2)
+			m.requireOneGapAround(hidden)
+		},
+		"superseded_run_continues_above_the_first": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			superseded := new(*m.run)
+			m.startPublisher(true)
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(superseded)
+			m.run = startRun(3, superseded.next.Previous, true)
+			m.publishBatches(2, time.Second)
+			m.requireOneGapAround(hidden)
+		},
+		"only_the_first_possible_gap_covers_earlier_runs": func(t *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{})
+			m.run = startRun(4, m.latest.GetHead(), true)
+			m.publishBatches(1, time.Second)
+			m.requireOneGapAround(hidden)
+			head := m.getHead()
+			m.startPublisher(true)
+			m.advance(time.Second)
+			require.Equal(t, head, m.listActions(ActionGap)[1].After)
+		},
+		"gap_begins_at_the_head_after_a_resumed_start": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead()}})
+			m.requireGapFromHeadAfterCrash()
+		},
+		"gap_begins_at_the_head_without_an_earlier_run": func(_ *testing.T, m *model) {
+			m.startPublisher(false)
+			m.subscribe(Config{})
+			m.requireGapFromHeadAfterCrash()
+		},
+		"lost_run_start_reports_earlier_runs": func(t *testing.T, m *model) {
+			m.subscribeAboveHiddenRun(Config{})
+			head := m.getHead()
+			m.run = startRun(4, m.latest.GetHead(), true)
+			lost := m.hideBatches(m.run).GetHead().Sequence
+			m.publishBatches(1, 3*deadline)
+			require.Equal(t, []Action{{Kind: ActionGap, Until: head, IsUncertain: true}, {Kind: ActionGap, After: head, Until: lost}}, m.listActions(ActionGap))
+		},
+		"unproven_end_covers_earlier_runs": func(_ *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}})
+			m.step(Event{Kind: EventStreamClosed})
+			m.advance(2 * drainTimeout)
+			m.requireOneGapAround(hidden)
+		},
+		"minority_run_shares_its_generation": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			m.run = startRun(2, m.latest.GetHead(), true)
+			hidden := m.hideBatches(new(*m.run))
+			m.run.next.RunID = m.run.next.RunID.GetMinorityID()
+			m.signFrame(wire.TypeHeartbeat, 0)
+			m.publishBatches(3, time.Second)
+			require.Len(m.t, m.listActions(ActionDeliver), 3)
+			m.requireOneGapAround(hidden)
+		},
+		"start_at_claim": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			superseded := new(*m.run)
+			m.startPublisher(true)
+			run := wiretest.Stream{Key: identity.GenerateKey()}.StartRun(m.latest.GetRun(), m.latest.Previous, true)
+			run.SetRelayCount(5)
+			claim, err := run.SignClaim(m.now).DecodeHeader()
+			require.NoError(t, err)
+			m.latest = claim
+			m.subscribe(Config{})
+			hidden := m.hideBatches(superseded)
+			m.publishBatches(2, time.Second)
+			m.requireDelivery()
+			m.requireOneGapAround(hidden)
+		},
+		"latest_before_a_crash_is_no_gap": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.startPublisher(true)
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.publishBatches(1, time.Second)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 2)
+		},
+		"latest_is_only_on_a_backup": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.relays[0].retainedAfter, m.relays[1].retainedAfter = m.getHead(), m.getHead()
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(2 * deadline)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 1)
+			require.Zero(t, m.getLostCount())
+		},
+		"latest_is_on_no_relay": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.discardHistory()
+			m.relays[2].setBehavior(behavior{isFrozen: true})
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.publishBatches(1, secondAckTimeout)
+			require.Empty(t, m.listActions(ActionGap))
+			require.Len(t, m.listActions(ActionDeliver), 1)
+		},
+	})
+}
