@@ -94,7 +94,7 @@ func TestRunOnThreeMachinesMergesIntoOneReport(t *testing.T) {
 	// At 600 deliveries a second, the juries that some runs draw can exceed the audit budget.
 	index := slices.IndexFunc(result.Violations, func(violation string) bool { return strings.HasPrefix(violation, "P4: audit messages") })
 	if index >= 0 && result.JuriesDrawn > 0 {
-		expectedfailure.Require(t, "audit-traffic-exceeds-limit", errors.New(result.Violations[index]))
+		expectedfailure.Require(t, "audit-traffic-exceeds-limit", errors.New(result.Violations[index]), "P4: audit messages")
 		result.Violations = slices.Delete(result.Violations, index, index+1)
 	}
 	require.Empty(t, result.Violations, "%s", output)

@@ -74,7 +74,7 @@ func TestSmallestSeatEjectsASilentRelayThatClosesIdleConnections(t *testing.T) {
 	if ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages)); !isEjecting {
 		err = fmt.Errorf("the seat voted %v", ballot.GetFinding())
 	}
-	expectedfailure.Require(t, "closed-connection-ends-silence-watch", err)
+	expectedfailure.Require(t, "closed-connection-ends-silence-watch", err, "voted FINDING_ABSTAIN")
 }
 
 func TestSilenceWatchCountsWhileTheRelayHoldsItsStream(t *testing.T) {

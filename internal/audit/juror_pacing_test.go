@@ -90,5 +90,5 @@ func TestSmallSeatEjectsARefusingRelayIfHalfOfItsLookupsFail(t *testing.T) {
 	if 3*ejectingCount < 2*seatCount {
 		err = fmt.Errorf("%d of %d seats voted to eject, expected at least two thirds", ejectingCount, seatCount)
 	}
-	expectedfailure.Require(t, "frequent-failed-lookups-delay-ejection", err)
+	expectedfailure.Require(t, "frequent-failed-lookups-delay-ejection", err, `\d+ of \d+ seats voted to eject`)
 }

@@ -102,5 +102,5 @@ func TestSampleChargesTheBacklogOfARelayThatCatchesUp(t *testing.T) {
 	if sample.cost.messages < backlogCount {
 		violation = fmt.Errorf("the sample cost its budget %.0f messages, expected at least the %d that the relay sent", sample.cost.messages, backlogCount)
 	}
-	expectedfailure.Require(t, "backlog-samples-exceed-audit-budget", violation)
+	expectedfailure.Require(t, "backlog-samples-exceed-audit-budget", violation, `the sample cost its budget \d+ messages`)
 }

@@ -33,5 +33,5 @@ func TestBackupSampleHasAHeadToProve(t *testing.T) {
 	if first := sample.Tick(scriptStart)[0]; first.Relay == scriptedTarget && first.Mode.Start == subscribercore.StartRepairOnly {
 		violation = errors.New("the sample opens its backup link before it has a frame")
 	}
-	expectedfailure.Require(t, "backup-samples-are-recognizable", violation)
+	expectedfailure.Require(t, "backup-samples-are-recognizable", violation, "opens its backup link before it has a frame")
 }

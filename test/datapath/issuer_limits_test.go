@@ -29,7 +29,7 @@ func TestTicketEndsWithItsTokenSecret(t *testing.T) {
 	if _, err := subscription.Next(n.ctx); err == nil {
 		violation = errors.New("a subscriber that the replaced secret admitted reads a new message")
 	}
-	expectedfailure.Require(t, "tickets-outlive-token-secret", violation)
+	expectedfailure.Require(t, "tickets-outlive-token-secret", violation, "replaced secret admitted reads a new message")
 }
 
 // The relays and issuers receive the same as in TestTicketEndsWithItsTokenSecret, where the token is forged.

@@ -35,5 +35,5 @@ func TestLyingLeaderObtainsOneValueOfARound(t *testing.T) {
 	if !bytes.Equal(signatures[0], signatures[1]) {
 		violation = errors.New("one member of three has two valid values of one round to choose from")
 	}
-	expectedfailure.Require(t, "lying-leader-biases-a-round", violation)
+	expectedfailure.Require(t, "lying-leader-biases-a-round", violation, "two valid values of one round")
 }

@@ -72,7 +72,7 @@ func TestMemberThatNeverStartsCostsNoFaultToleranceAfterLaterAdditions(t *testin
 			if c.countRevealsDuring(testEpochLength) == 0 {
 				violation = errors.New("three of the five started members run, and reveal no round")
 			}
-			expectedfailure.Require(t, "unstarted-member-limits-later-growth", violation)
+			expectedfailure.Require(t, "unstarted-member-limits-later-growth", violation, "reveal no round")
 		})
 	}
 }

@@ -80,5 +80,5 @@ func TestClocksThatAllStartAheadMoveNoLedgerTime(t *testing.T) {
 	if delay := measureSealDelay(t, time.Hour, time.Hour, time.Hour); delay < time.Hour {
 		violation = fmt.Errorf("after %v the leader sealed a time that is an hour ahead", delay)
 	}
-	expectedfailure.Require(t, "all-clocks-start-ahead", violation)
+	expectedfailure.Require(t, "all-clocks-start-ahead", violation, "sealed a time that is an hour ahead")
 }

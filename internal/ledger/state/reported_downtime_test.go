@@ -75,7 +75,7 @@ func TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound(t *testing.T) {
 	if paid := network.GetRelay(1).TotalPaid; paid == 600 {
 		violation = fmt.Errorf("a relay that was cut off for 58 s earned the full %d", paid)
 	}
-	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation)
+	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation, "earned the full")
 }
 
 func TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn(t *testing.T) {
@@ -89,7 +89,7 @@ func TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn(t *testin
 	if unpaidMs, expectedMs := sumUnpaidMs(network, 1), int64(630_000-12_000-10_000); unpaidMs < expectedMs {
 		violation = fmt.Errorf("a stop of 630 s left %d ms unpaid, expected %d", unpaidMs, expectedMs)
 	}
-	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation)
+	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation, `left \d+ ms unpaid`)
 }
 
 // Times are seconds after the start of the schedule.

@@ -45,5 +45,5 @@ func TestJuryEjectsADropperOfAFastStream(t *testing.T) {
 	require.NoError(t, checkFastStreamEjection(t, func(run *scenario.Scenario) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count, run.Droppers[0].DropFraction = 1400, 137, 137, 0.12
 	}), "12% of 1,400 messages/s")
-	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", checkFastStreamEjection(t, func(run *scenario.Scenario) { run.Droppers[0].DropFraction = 0.12 }))
+	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", checkFastStreamEjection(t, func(run *scenario.Scenario) { run.Droppers[0].DropFraction = 0.12 }), "not ejected within three epochs")
 }

@@ -183,45 +183,50 @@ func TestBurstCostsPayOnlyInAnEpochAboveTheAllowance(t *testing.T) {
 // Each name is that of a file in journal/bugs.
 func TestOpenBugs(t *testing.T) {
 	t.Parallel()
-	for _, test := range []promiseTest{
+	for _, test := range []struct {
+		name            string
+		adjust          func(*world.Config)
+		checkPromise    func(*world.Result) error
+		expectedPattern string
+	}{
 		{"allowed-loss-costs-pay", func(config *world.Config) {
 			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern, config.Scenario.Subscribers.BilledFraction = 0.5, scenario.LossOneSubscriber, 0.05
-		}, checkHonestPay},
+		}, checkHonestPay, "an honest relay kept"},
 		{"billed-liars-burn-honest-pay", func(config *world.Config) {
 			config.Scenario.Relays.LossyFraction = 0
 			addBilledLiars(config.Scenario, 0.15, 3)
-		}, checkHonestPay},
+		}, checkHonestPay, "an honest relay kept"},
 		{"confined-loss-stays-paid", func(config *world.Config) {
 			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyHotStreams, 0.1, scenario.SelectAny, 5), scenario.VariantSilence)
 			newAuditorRecognition(1)(config)
-		}, checkDropperPay},
+		}, checkDropperPay, "the remaining droppers kept"},
 		{"idle-tickets-eject-honest-relay", func(config *world.Config) {
 			setLossOnSmallStreams(config)
 			addBilledLiars(config.Scenario, 0.5, 60)
-		}, checkHonestMembership},
+		}, checkHonestMembership, "honest relays were ejected"},
 		{"path-fault-droppers-stay", func(config *world.Config) {
 			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyLate, 0.15, scenario.SelectAny, 5), scenario.VariantPeriodic)
-		}, checkEjections},
+		}, checkEjections, "not ejected within three epochs"},
 		{"confined-loss-escapes-samples", func(config *world.Config) {
 			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyEstablishedOnly, 0.15, scenario.SelectAny, 5), scenario.VariantSkip)
 			config.Scenario.Droppers[0].PeriodS = 900
-		}, checkEjections},
+		}, checkEjections, "not ejected within three epochs"},
 		{"colluders-fake-shared-outage", func(config *world.Config) {
 			addUnreachableRelay(config)
 			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
-		}, checkEjections},
+		}, checkEjections, "not ejected within three epochs"},
 		{"provoked-flags-cost-deposits", func(config *world.Config) {
 			removeSentinel(config)
 			newCartelTactic(scenario.StrategyPeersOnly, scenario.VariantSkip, 1, 0.4)(config)
-		}, checkHonestDeposits},
+		}, checkHonestDeposits, "more in deposits"},
 		{"audit-traffic-exceeds-limit", func(config *world.Config) {
 			addRandomDroppers(config)
 			addLoadChange(config.Scenario, 0.03, config.Scenario.Run.DurationS)
-		}, checkAuditShare},
+		}, checkAuditShare, "audit messages were"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, test.name, test.checkPromise(runSmallNetwork(t, test.adjust)))
+			expectedfailure.Require(t, test.name, test.checkPromise(runSmallNetwork(t, test.adjust)), test.expectedPattern)
 		})
 	}
 }

@@ -55,7 +55,7 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name)))
+			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name)), "missed its outcome")
 		})
 	}
 }
@@ -70,5 +70,5 @@ func TestPeriodicSilenceIsEjectedDespiteSlowHandshakes(t *testing.T) {
 	t.Parallel()
 	run := loadShippedScenario(t, "reference")
 	run.Network.SiteRTTMs = 600
-	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run))
+	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run), `"on_off 20%" missed its outcome`)
 }

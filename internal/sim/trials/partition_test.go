@@ -35,5 +35,5 @@ func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {
 	if auditShare, _ := result.GetAuditShares(window); auditShare >= maxAuditShare {
 		violation = fmt.Errorf("audit messages were %.2f%% of the deliveries of three epochs, expected under 1%%", 100*auditShare)
 	}
-	expectedfailure.Require(t, "partition-keeps-audit-budget", violation)
+	expectedfailure.Require(t, "partition-keeps-audit-budget", violation, `audit messages were 1\.\d+%`)
 }

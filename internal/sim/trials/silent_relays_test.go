@@ -65,5 +65,5 @@ func TestUnreportedSilenceIsEjectedInShortEpochs(t *testing.T) {
 	for seed := uint64(0); seed < maxScenarioSeeds && err == nil; seed++ {
 		err = checkSilentRelays(t, seed, removeLossReports)
 	}
-	expectedfailure.Require(t, "unreported-silence-is-ejected-late", err)
+	expectedfailure.Require(t, "unreported-silence-is-ejected-late", err, "not ejected within three epochs")
 }

@@ -44,7 +44,7 @@ func TestTrafficWarningIsExact(t *testing.T) {
 	for _, name := range []string{"sparse", "small-network"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, "traffic-warning-is-inexact", checkTrafficWarning(t, name))
+			expectedfailure.Require(t, "traffic-warning-is-inexact", checkTrafficWarning(t, name), "deliveries per epoch, a threshold of")
 		})
 	}
 }

@@ -54,7 +54,7 @@ func TestSponsorsTogetherKeepToARelaysCapacity(t *testing.T) {
 	if admittedCount > capacity*relayCount {
 		violation = fmt.Errorf("the issuers admitted %d subscribers to relays with a total capacity of %d", admittedCount, capacity*relayCount)
 	}
-	expectedfailure.Require(t, "sponsors-exceed-capacity", violation)
+	expectedfailure.Require(t, "sponsors-exceed-capacity", violation, `admitted \d+ subscribers`)
 }
 
 func TestBrowserLeavesAPrimaryThatWithdrawsItsWebSocketURL(t *testing.T) {
@@ -213,5 +213,5 @@ func TestVacancyGivesARelayNoMoreClaimantsThanItsCapacity(t *testing.T) {
 	if claimantCount > capacity {
 		violation = fmt.Errorf("%d subscriptions can claim against a relay with a capacity of %d", claimantCount, capacity)
 	}
-	expectedfailure.Require(t, "vacancy-overloads-small-relays", violation)
+	expectedfailure.Require(t, "vacancy-overloads-small-relays", violation, `\d+ subscriptions can claim`)
 }

@@ -17,5 +17,5 @@ func TestOneRelaysSlowReaderDelaysNoOtherSubscriber(t *testing.T) {
 	if count := p.publishFor(time.Second, "message"); count < offeredCount {
 		violation = fmt.Errorf("the stream took %d messages in a second, expected at least %d", count, offeredCount)
 	}
-	expectedfailure.Require(t, "slow-reader-holds-stream-to-floor", violation)
+	expectedfailure.Require(t, "slow-reader-holds-stream-to-floor", violation, `the stream took \d+ messages in a second`)
 }

@@ -248,7 +248,7 @@ func TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently(t *testing.T) {
 	if first.flushMessages() == nil && first.getGeneration() < standby.getGeneration() {
 		violation = errors.New("a message below the standby's run is confirmed, and that run's subscribers ignore it")
 	}
-	expectedfailure.Require(t, "lasting-partition-hides-second-run", violation)
+	expectedfailure.Require(t, "lasting-partition-hides-second-run", violation, "below the standby's run is confirmed")
 }
 
 func TestRelayThatLearnsOfAMoveFromAPeerConfirmsNoEarlierMessage(t *testing.T) {

@@ -77,7 +77,7 @@ func TestCleanRestartWithOneRelayDownIsNoGap(t *testing.T) {
 	if !slices.Equal([]string{"a", "b"}, clean.readStream(4, wire.Position{})) {
 		violation = errors.New("a subscriber reports a possible gap although it has every message")
 	}
-	expectedfailure.Require(t, "clean-restart-gap", violation)
+	expectedfailure.Require(t, "clean-restart-gap", violation, "possible gap although it has every message")
 }
 
 func TestCleanRestartIsNoGapIfASlowRelayFollowsItsPeer(t *testing.T) {

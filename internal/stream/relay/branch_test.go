@@ -254,5 +254,5 @@ func TestReplayOfUnknownRunsDisplacesNoBranch(t *testing.T) {
 	hidden := f.signRuns(0, 1)[0]
 	f.publishRun(0, 100, 2)
 	f.exchangeProofs(identity.GenerateKey(), append(f.signRuns(1, wire.MaxBranchCount), hidden)...)
-	expectedfailure.Require(t, "lasting-partition-hides-second-run", f.checkBranch(hidden))
+	expectedfailure.Require(t, "lasting-partition-hides-second-run", f.checkBranch(hidden), "no branch for the hidden run")
 }

@@ -305,5 +305,5 @@ func TestHeadIsFinalAfterAFallOfTheCountThatFollowsTheLastRun(t *testing.T) {
 	if f.closeStream().IsHeadUncertain {
 		violation = errors.New("head_uncertain is set, although the relay has every message")
 	}
-	expectedfailure.Require(t, "relay-count-change-gives-needless-gap", violation)
+	expectedfailure.Require(t, "relay-count-change-gives-needless-gap", violation, "head_uncertain is set")
 }

@@ -50,7 +50,7 @@ func TestBranchBeforeTheStartGivesNoGapDespiteAFastPublisherClock(t *testing.T) 
 	if gapCount := countGaps(6 * time.Second); gapCount > 0 {
 		violation = fmt.Errorf("gap count is %d, expected 0", gapCount)
 	}
-	expectedfailure.Require(t, "missed-takeover-gives-late-gap", violation)
+	expectedfailure.Require(t, "missed-takeover-gives-late-gap", violation, "gap count is 1,")
 }
 
 func TestBranchScenarios(t *testing.T) {

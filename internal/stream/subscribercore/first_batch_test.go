@@ -27,5 +27,5 @@ func TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime(t *testing.
 	if delay > 2*time.Second {
 		violation = fmt.Errorf("the longest delay is %s, expected about a second", delay)
 	}
-	expectedfailure.Require(t, "concealed-first-batch-stalls", violation)
+	expectedfailure.Require(t, "concealed-first-batch-stalls", violation, "the longest delay is")
 }

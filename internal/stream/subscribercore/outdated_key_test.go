@@ -53,7 +53,7 @@ func TestResumeAfterARevokedRunDeliversTheRunThatGoesOn(t *testing.T) {
 	if len(m.listActions(ActionDeliver)) == 0 {
 		violation = errors.New("none of 3 batches was delivered")
 	}
-	expectedfailure.Require(t, "resume-after-revoked-run-delivers-nothing", violation)
+	expectedfailure.Require(t, "resume-after-revoked-run-delivers-nothing", violation, `none of \d+ batches was delivered`)
 }
 
 func TestOutdatedKeyScenarios(t *testing.T) {

@@ -16,10 +16,19 @@ type errorCounter struct {
 
 func (counter *errorCounter) Errorf(string, ...any) { counter.errorCount++ }
 
-func TestRequireFailsOnlyWithoutViolation(t *testing.T) {
-	counter := &errorCounter{TB: t}
-	expectedfailure.Require(counter, "example", errors.New("the promise is broken"))
-	require.Zero(t, counter.errorCount)
-	expectedfailure.Require(counter, "example", nil)
-	require.Equal(t, 1, counter.errorCount)
+func TestRequirePassesOnlyWithTheExpectedViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		violation          error
+		pattern            string
+		expectedErrorCount int
+	}{
+		"expected violation":  {errors.New("3 messages are lost"), `\d+ messages are lost`, 0},
+		"no violation":        {nil, `\d+ messages are lost`, 1},
+		"another error":       {errors.New("connection refused"), `\d+ messages are lost`, 1},
+		"pattern matches all": {errors.New("connection refused"), `.*`, 1},
+	} {
+		counter := &errorCounter{TB: t}
+		expectedfailure.Require(counter, "example", test.violation, test.pattern)
+		require.Equal(t, test.expectedErrorCount, counter.errorCount, name)
+	}
 }

@@ -17,7 +17,7 @@ func TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks(t *testing.T) {
 	h.runTicks(5*electionTicks, matchAll)
 	outcome := h.propose(3, "a")
 	h.runTicks(requestTimeoutTicks, matchAll)
-	expectedfailure.Require(t, "restart-with-dead-host-blocks", *outcome)
+	expectedfailure.Require(t, "restart-with-dead-host-blocks", *outcome, "quorum is unavailable")
 }
 
 // Replicas 1 to 4 have the same disks and receive the same messages as in the test above.
