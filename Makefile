@@ -21,16 +21,25 @@ dist:
 demo: build
 	bin/streamjury-sim demo
 
+# The race detector costs 6 to 11 times the CPU, so only packages that start a goroutine or open a socket run with it. The
+# simulations start one for each independent seed, and the state only in its test of Capture. The detector needs cgo.
 # Tests that open sockets or start daemons run on the protocol's real timeouts, so they run after the simulations, which
-# fill every core, and only a few at once. The race detector needs cgo.
+# fill every core, and only a few at once.
 REAL_TIME_FLAGS ?= -p 3 -parallel 8
-GO_TEST = CGO_ENABLED=1 go test -race -timeout 30m
-REAL_TIME_PACKAGES = $(filter-out %/ledgersim %/layout,$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
+MODULE = github.com/streamjury/streamjury
+SINGLE_GOROUTINE_PACKAGES = %/ledger/state %/ledgersim %/streamsim %/trials %/trials/world %/layout
+GO_TEST = go test -timeout 30m
+RACE_TEST = CGO_ENABLED=1 $(GO_TEST) -race
+REAL_TIME_PACKAGES = $(filter-out $(SINGLE_GOROUTINE_PACKAGES),$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
 	grep -E '[[ ](net|net/http/httptest|os/exec|[^ ]*/(ledgertest|devnet|internal/stream/relay))[] ]' | cut -d ' ' -f 1))
+CONCURRENT_PACKAGES = $(filter-out $(SINGLE_GOROUTINE_PACKAGES) $(REAL_TIME_PACKAGES),$(filter $(shell go list ./...), \
+	$(shell grep -rlE --include='*.go' '^\s*go \w|\.Go\b|AfterFunc' . | sed -E 's|^\.(.*)/[^/]*$$|$(MODULE)\1|' | sort -u)))
 
 test:
-	@$(GO_TEST) $(filter-out $(REAL_TIME_PACKAGES),$(shell go list ./...))
-	@$(GO_TEST) $(REAL_TIME_FLAGS) $(REAL_TIME_PACKAGES)
+	@$(GO_TEST) $(filter-out $(CONCURRENT_PACKAGES) $(REAL_TIME_PACKAGES),$(shell go list ./...))
+	@$(RACE_TEST) $(CONCURRENT_PACKAGES)
+	@$(RACE_TEST) ./internal/ledger/state -run Capture
+	@$(RACE_TEST) $(REAL_TIME_FLAGS) $(REAL_TIME_PACKAGES)
 
 # Needs npm and Chromium; CHROMIUM may name the program.
 test-browser:
