@@ -59,7 +59,7 @@ type ledgerRunCommand struct {
 	APIListenAddress         string `env:"STREAMJURY_API_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the API. The default is the member's api_address."`
 	PeerListenAddress        string `env:"STREAMJURY_PEER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for other ledger nodes. The default is the member's peer_address."`
 	MaxConnections           uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
-	MaxConnectionsPerAddress uint32 `env:"STREAMJURY_MAX_CONNECTIONS_PER_ADDRESS" placeholder:"COUNT" help:"Limit of API connections from one IP address. The default is 256."`
+	MaxConnectionsPerAddress uint32 `env:"STREAMJURY_MAX_CONNECTIONS_PER_ADDRESS" placeholder:"COUNT" help:"Limit of API connections from one IP address, not counting those of funded keys. Raise it behind a proxy. The default is 256."`
 	TransactionsPerSecond    uint32 `env:"STREAMJURY_TRANSACTIONS_PER_SECOND" placeholder:"RATE" help:"Limit for each signer on this node. The default is 5,000."`
 }
 

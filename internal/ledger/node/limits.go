@@ -17,7 +17,7 @@ type Limits struct {
 	// MaxConnections defaults to 16,384: every relay, publisher and issuer of the full scale on one node. It is lowered
 	// to fit the process's limit of file descriptors.
 	MaxConnections int
-	// MaxConnectionsPerAddress defaults to 256. Loopback addresses are exempt.
+	// MaxConnectionsPerAddress defaults to 256. Loopback addresses, and connections in a key's reserve, are exempt.
 	MaxConnectionsPerAddress int
 	// MaxWatchers counts Watch and WatchEvents calls, and defaults to 16,384. A caller whose TLS certificate is a
 	// funded key or a sponsor's has more of its own.

@@ -73,8 +73,9 @@ func sendWithDeadline(ctx context.Context, stream connect.StreamingHandlerConn, 
 
 // server serves the ledger API over TLS, with HTTP/2 or HTTP/1.1.
 type server struct {
-	http     *http.Server
-	listener *transport.LimitedListener
+	http        *http.Server
+	listener    net.Listener
+	connections *connectionTable
 	// calls is held for reading by every running call, and for writing from close on.
 	calls sync.RWMutex
 }
@@ -91,11 +92,8 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 
 	handler = limitRequestBodies(service.exchangeHistoryMarks(handler), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
-	connections := newConnectionTable()
-	s := &server{listener: transport.NewLimitedListener(shortQueueListener{listener}, transport.ListenerLimits{
-		MaxConnections: limits.MaxConnections, MaxConnectionsPerAddress: limits.MaxConnectionsPerAddress,
-		Displace: connections.displaceConnection, OnRefuse: metrics.refusals.WithLabelValues("connections").Inc,
-	})}
+	connections := newConnectionTable(limits, config.Logger, metrics.refusals.WithLabelValues("connections").Inc)
+	s := &server{listener: transport.DirectListener{Listener: shortQueueListener{listener}}, connections: connections}
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !s.calls.TryRLock() {
