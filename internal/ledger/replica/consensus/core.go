@@ -204,7 +204,7 @@ func (c *Core) drainRaft() {
 	for c.node.HasReady() {
 		ready := c.node.Ready()
 		if state := ready.HardState; !raft.IsEmptyHardState(state) {
-			c.hardState = HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+			c.observeHardState(HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()})
 		}
 		if ready.SoftState != nil {
 			c.observeRole(ready.SoftState)

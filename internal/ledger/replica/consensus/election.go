@@ -16,6 +16,9 @@ type electionState struct {
 	lastLeader   uint64
 	leaseEndTick uint64
 	campaignTick uint64
+	// termStartTick dates the current term, which this replica does not end before backoffEndTick. backoffTicks is the
+	// least distance between the two, and 0 once the term's leader has committed an entry.
+	termStartTick, backoffEndTick, backoffTicks uint64
 }
 
 // ReportDisconnect tells the core that the connection from a peer has closed. A killed leader's connections close
@@ -95,11 +98,31 @@ func (c *Core) scheduleCampaign(delayTicks uint64) {
 	c.election.campaignTick = c.tickCount + delayTicks + 2 + rank*campaignStaggerTicks
 }
 
+// startTerm doubles the time that an election may take. It needs a sync on the candidate and then one on each voter, and a
+// new campaign discards it, so any fixed timeout is too short for some disks. A term that another replica ended early
+// counts with its real length, which keeps the replicas' timeouts together and bounds them by the length of the outage.
+func (c *Core) startTerm() {
+	state := &c.election
+	state.backoffTicks = max(electionTicks/2, 2*min(state.backoffTicks, c.tickCount-state.termStartTick))
+	state.termStartTick = c.tickCount
+	state.backoffEndTick = c.tickCount + state.backoffTicks + c.config.Random.Uint64N(state.backoffTicks)
+}
+
+func (c *Core) observeHardState(state HardState) {
+	if state.Term > c.hardState.Term {
+		c.startTerm()
+	}
+	c.hardState = state
+	if c.log.getPosition(state.Commit).Term == state.Term {
+		c.election.backoffTicks, c.election.backoffEndTick = 0, 0
+	}
+}
+
 func (c *Core) tickElection() {
 	if c.leader != 0 && c.tickCount >= c.election.leaseEndTick {
 		_ = c.node.ForgetLeader()
 	}
-	if c.tickCount >= c.election.campaignTick && c.mayCampaign() {
+	if c.tickCount >= max(c.election.campaignTick, c.election.backoffEndTick) && c.mayCampaign() {
 		c.election.campaignTick = c.tickCount + electionTicks/2 + c.config.Random.Uint64N(electionTicks)
 		_ = c.node.Campaign()
 	}
@@ -110,7 +133,7 @@ func (c *Core) tickLeader() {
 	if !c.isLeading() {
 		return
 	}
-	if c.isWriteStalled() {
+	if c.tickWriteLag() > writeStallTicks {
 		c.transferLeadership()
 	} else if c.GetStatus().IsLeader {
 		c.reconcileMembership()

@@ -20,7 +20,7 @@ const (
 	requestTimeoutTicks = 100
 	// leaderLossTicks is how long a batch that was sent outlives its leader. It covers the next election.
 	leaderLossTicks = 2 * electionTicks
-	// writeStallTicks is how long a leader waits for its own disk before it transfers leadership.
+	// writeStallTicks is how long a leader's disk may stay behind a majority's before it transfers leadership.
 	writeStallTicks = 40
 	// transferRetryTicks follows a failed snapshot transfer, because each capture delays the leader's applying.
 	transferRetryTicks = 40

@@ -17,7 +17,8 @@ type writeState struct {
 
 // pendingWrite holds what must wait until a Write is synced.
 type pendingWrite struct {
-	startTick uint64
+	// lagTicks counts the ticks for which this was a leader's oldest Write while a majority had synced more than that leader.
+	lagTicks uint64
 	// installed is the snapshot to restore, if the Write stores one that a peer sent.
 	installed *SnapshotMetadata
 	envelopes []*replicapb.Envelope
@@ -59,7 +60,7 @@ func (c *Core) queueWrite(message *raftpb.Message) {
 func (c *Core) startWrite(write Write) *pendingWrite {
 	write.Lineage, write.HardState, c.writes.hardState = c.lineage, c.hardState, c.hardState
 	c.output.Writes = append(c.output.Writes, write)
-	pending := &pendingWrite{startTick: c.tickCount}
+	pending := new(pendingWrite)
 	c.writes.pending = append(c.writes.pending, pending)
 	return pending
 }
@@ -94,6 +95,15 @@ func (c *Core) deliver(write *pendingWrite) {
 	}
 }
 
-func (c *Core) isWriteStalled() bool {
-	return len(c.writes.pending) > 0 && c.tickCount-c.writes.pending[0].startTick > writeStallTicks
+// tickWriteLag returns the lagTicks of a leader's oldest Write. A slow disk alone is no reason to transfer leadership,
+// because every successor's may be as slow.
+func (c *Core) tickWriteLag() uint64 {
+	if len(c.writes.pending) == 0 {
+		return 0
+	}
+	oldest := c.writes.pending[0]
+	if c.node.Status().Progress[c.id].Match < c.hardState.Commit {
+		oldest.lagTicks++
+	}
+	return oldest.lagTicks
 }
