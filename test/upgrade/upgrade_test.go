@@ -30,6 +30,7 @@ import (
 const (
 	firstReleaseCommit  = "07b094b"
 	secondReleaseCommit = "a889453"
+	thirdReleaseCommit  = "befb9ec"
 	waitTimeout         = time.Minute
 	nodeCount           = 3
 )
@@ -237,21 +238,31 @@ func (l *ledger) startTransfers(binary string) (requireEachOnce func()) {
 
 func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	t.Parallel()
-	second, current := buildRelease(t, secondReleaseCommit), buildBinary(t, "../..")
-	l := createLedger(t, second)
+	checkRollingUpgrade(t, secondReleaseCommit)
+}
+
+func TestRollingUpgradeFromTheThirdRelease(t *testing.T) {
+	t.Parallel()
+	checkRollingUpgrade(t, thirdReleaseCommit)
+}
+
+// checkRollingUpgrade rolls forward and back, with catch-up in both directions between the releases.
+func checkRollingUpgrade(t *testing.T, releaseCommit string) {
+	released, current := buildRelease(t, releaseCommit), buildBinary(t, "../..")
+	l := createLedger(t, released)
 	l.mustRun("ledger init --data-directory data1")
-	l.restartNodes(second, 1, 2, 3)
+	l.restartNodes(released, 1, 2, 3)
 	l.mustRun("admin launch")
 	l.requireAgreement()
-	l.mustRun("export --out second.export")
-	requireEachTransferOnce := l.startTransfers(second)
+	l.mustRun("export --out released.export")
+	requireEachTransferOnce := l.startTransfers(released)
 
 	l.binary = current
 	for _, step := range []struct {
 		id      int
 		binary  string
 		isWiped bool
-	}{{1, current, false}, {1, second, false}, {1, current, true}, {2, current, false}, {3, second, true}} {
+	}{{1, current, false}, {1, released, false}, {1, current, true}, {2, current, false}, {3, released, true}} {
 		if step.isWiped {
 			l.wipeNode(step.id)
 		}
@@ -261,7 +272,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	_, err := l.runCommand("admin activate-rules 4 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")
-	require.NoError(t, l.newCommand(second, "verify mixed.export --extends second.export").Run())
+	require.NoError(t, l.newCommand(released, "verify mixed.export --extends released.export").Run())
 
 	l.restartNodes(current, 3)
 	l.requireAgreement()
@@ -275,14 +286,14 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	}
 	requireEachTransferOnce()
 	for id := 1; id <= nodeCount; id++ {
-		l.restartNodes(second, id)
+		l.restartNodes(released, id)
 		l.requireRefusal(id)
 	}
 	l.restartNodes(current, 1, 2, 3)
 	l.requireAgreement()
 	l.mustRun("export --out upgraded.export")
 	require.Regexp(t, `authenticated +true\nrules_version +4`, l.mustRun("verify upgraded.export --extends mixed.export"))
-	require.Error(t, l.newCommand(second, "verify upgraded.export").Run())
+	require.Error(t, l.newCommand(released, "verify upgraded.export").Run())
 }
 
 // startRepeats repeats a transfer of payer.key with ever later expiries, each of which costs a fee.

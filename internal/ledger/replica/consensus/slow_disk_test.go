@@ -63,11 +63,11 @@ func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
 			isLeaderStarted bool
 		}{
 			"both followers, and the leader restarts": {3, []uint64{2, 3}, true},
-			"both followers":                          {3, []uint64{2, 3}, false},
-			"the first candidate":                     {3, []uint64{2}, false},
-			"its only voter":                          {3, []uint64{3}, false},
-			"two of four followers":                   {5, []uint64{3, 5}, false},
-			"all five":                                {5, []uint64{1, 2, 3, 4, 5}, true},
+			"both followers":        {3, []uint64{2, 3}, false},
+			"the first candidate":   {3, []uint64{2}, false},
+			"its only voter":        {3, []uint64{3}, false},
+			"two of four followers": {5, []uint64{3, 5}, false},
+			"all five":              {5, []uint64{1, 2, 3, 4, 5}, true},
 		} {
 			t.Run(fmt.Sprintf("%s/%d ticks", name, syncTicks), func(t *testing.T) {
 				disks := newSlowDisks(newHarness(t, test.voterCount), map[uint64]int{})
