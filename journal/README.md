@@ -31,6 +31,7 @@ is the design on paper that preceded the code.
 | | [network-cost](network-cost.md) | Raw system calls, and why whole networks miss their CPU target |
 | | [client-cost](client-cost.md) | Shared batch rounds and less memory in the client libraries, and a rejected poller |
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
+| | [relay-heap-goal](relay-heap-goal.md) | A full history gets an eighth of its size as the collector's headroom |
 | | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
 | | [audit-driver-cost](audit-driver-cost.md) | Tickets in process or from one shard, and an unsubscribe behind the last ping |

@@ -77,6 +77,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The ledger does not hear from {{ $labels.instance }}."
+      - alert: RelayAddressWrong
+        expr: streamjury_relay_address_confirmed == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The public address of {{ $labels.instance }} does not lead to it, so it is unpaid. Its log says why."
       - alert: RelayNotActive
         expr: streamjury_relay_active == 0
         for: 10m

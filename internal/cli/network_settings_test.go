@@ -115,10 +115,15 @@ func TestBrowserListenerServesConfiguredCertificate(t *testing.T) {
 	listener := listenOnLoopback(t)
 	server := transport.HTTPServer{Handler: http.NotFoundHandler(), TLS: config, MaxConnections: 1, Logger: slog.New(slog.DiscardHandler)}
 	go func() { _ = server.Serve(t.Context(), listener) }() // The request below shows a failure.
-	response, err := source.Client().Get("https://" + listener.Addr().String())
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.EqualValues(t, tls.VersionTLS13, response.TLS.Version)
+	for version, isAccepted := range map[uint16]bool{tls.VersionTLS11: false, tls.VersionTLS12: true, tls.VersionTLS13: true} {
+		client := source.Client().Transport.(*http.Transport).Clone()
+		client.TLSClientConfig.MinVersion, client.TLSClientConfig.MaxVersion = version, version
+		response, err := (&http.Client{Transport: client}).Get("https://" + listener.Addr().String())
+		require.Equal(t, isAccepted, err == nil, "%s: %v", tls.VersionName(version), err)
+		if isAccepted {
+			require.NoError(t, response.Body.Close())
+		}
+	}
 }
 
 func TestTokenGoesOnlyToNamedSponsor(t *testing.T) {

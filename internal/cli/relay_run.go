@@ -11,6 +11,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/daemon/relaynode"
+	"github.com/streamjury/streamjury/internal/platform/heapgoal"
 	"github.com/streamjury/streamjury/internal/platform/monitor"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
@@ -18,6 +19,7 @@ import (
 const (
 	statisticsPath    = "/statistics"
 	maxStatisticsSize = 1 << 20
+	defaultHistoryMiB = 256
 )
 
 type relayRunCommand struct {
@@ -27,7 +29,7 @@ type relayRunCommand struct {
 	ListenAddress        string `env:"STREAMJURY_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for publishers, stream peers and subscribers."`
 	BrowserListenAddress string `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
 	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
-	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Memory for the batches of all streams. The default is 256."`
+	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Size of the retained batches of all streams. They take up to 1.5 times as much memory. The default is 256."`
 	BandwidthMbit        uint32 `env:"STREAMJURY_BANDWIDTH_MBIT" placeholder:"MBIT" help:"Megabits a second that the host can send. Subscriptions beyond that are closed. The default is 1,000."`
 	browserTLSFlags
 	auditEgressFlags
@@ -36,7 +38,7 @@ type relayRunCommand struct {
 func (c *relayRunCommand) Run(s *session) (err error) {
 	config := relaynode.Config{
 		DataDirectory: c.DataDirectory,
-		Limits:        relay.Limits{MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(c.HistoryMiB) << 20, LiveBytesPerSecond: uint64(c.BandwidthMbit) * 1e6 / 8},
+		Limits:        relay.Limits{MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(cmp.Or(c.HistoryMiB, defaultHistoryMiB)) << 20, LiveBytesPerSecond: uint64(c.BandwidthMbit) * 1e6 / 8},
 	}
 	endpoints := relay.ListenerConfig{Address: c.ListenAddress, WebSocketAddress: c.BrowserListenAddress}
 	if c.ListenAddress == "" {
@@ -73,6 +75,7 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 			health.SetReadinessCheck(node.CheckReadiness)
 			health.SetReady(true)
 		}
+		go heapgoal.Adjust(ctx, int64(config.Limits.TotalHistoryBytes))
 		return relaynode.Run(ctx, config)
 	})
 }

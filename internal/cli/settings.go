@@ -75,7 +75,7 @@ type monitorFlag struct {
 }
 
 type browserTLSFlags struct {
-	TLSCertificate   string `type:"path" env:"STREAMJURY_TLS_CERTIFICATE" placeholder:"FILE" help:"PEM certificate chain of the listener for browsers. Without it that listener serves plain HTTP, for an HTTPS proxy on the same host."`
+	TLSCertificate   string `type:"path" env:"STREAMJURY_TLS_CERTIFICATE" placeholder:"FILE" help:"PEM certificate chain of the listener for browsers, which accepts TLS 1.2 and 1.3. Without it that listener serves plain HTTP, for an HTTPS proxy on the same host."`
 	TLSKey           string `type:"path" env:"STREAMJURY_TLS_KEY" placeholder:"FILE" help:"PEM private key of that certificate."`
 	BrowserPlaintext bool   `env:"STREAMJURY_BROWSER_PLAINTEXT" help:"Serve plain HTTP to browsers on an address other than loopback, for an HTTPS proxy on a private network."`
 }

@@ -58,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer node.Server.Close()
-	registerStandingMetrics(config.Metrics, node.View)
+	registerStandingMetrics(config.Metrics, node.View, node.CheckAddress)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return node.View.Run(ctx) })

@@ -91,7 +91,11 @@ func (c *addressCheck) getError() error {
 	return nil
 }
 
-// CheckReadiness returns the reason why the relay cannot serve streams, or nil.
+// CheckAddress returns nil once the relay's public address is known to lead to this daemon.
+func (n *Node) CheckAddress() error { return n.address.getError() }
+
+// CheckReadiness returns the reason why the relay cannot serve streams, or nil. It ignores CheckAddress, because a load
+// balancer forwards the public address only to a relay that is ready.
 func (n *Node) CheckReadiness() error {
 	switch record := n.View.GetSnapshot().Relay; record.GetStatus() {
 	case apiv1.RelayStatus_RELAY_STATUS_WITHDRAWN:
@@ -99,6 +103,6 @@ func (n *Node) CheckReadiness() error {
 	case apiv1.RelayStatus_RELAY_STATUS_EJECTED:
 		return fmt.Errorf("relay %d is ejected", record.Id)
 	default:
-		return n.address.getError()
+		return nil
 	}
 }

@@ -2,6 +2,7 @@ package relaynode_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"strings"
@@ -22,14 +23,14 @@ func startSingleRelay(t *testing.T) (*network, *testRelay) {
 	t.Parallel()
 	n := &network{Cluster: ledgertest.Start(t, ledgertest.Config{EpochLength: 2 * time.Second}), t: t, ctx: t.Context()}
 	n.addRelay()
-	n.waitForReadiness(n.relays[0], "")
+	n.waitForCheck(n.relays[0], "")
 	return n, n.relays[0]
 }
 
-// waitForReadiness waits for a reason that contains expected, or for none if that is empty.
-func (n *network) waitForReadiness(daemon *testRelay, expected string) {
-	n.WaitUntil("the readiness is "+expected, func() bool {
-		err := daemon.node.Load().CheckReadiness()
+// waitForCheck waits for an error of CheckReadiness or CheckAddress that contains expected, or for none if that is empty.
+func (n *network) waitForCheck(daemon *testRelay, expected string) {
+	n.WaitUntil("the checks return "+expected, func() bool {
+		err := errors.Join(daemon.node.Load().CheckReadiness(), daemon.node.Load().CheckAddress())
 		return err == nil && expected == "" || err != nil && expected != "" && strings.Contains(err.Error(), expected)
 	})
 }
@@ -40,17 +41,17 @@ func (n *network) queryRelay(daemon *testRelay) *apiv1.Relay {
 	return record
 }
 
-func TestRelayWithAWrongAddressIsNotReadyAndUnpaidUntilItIsCorrected(t *testing.T) {
+func TestRelayWithAWrongAddressIsUnpaidUntilItIsCorrected(t *testing.T) {
 	n, daemon := startSingleRelay(t)
 	require.Zero(t, daemon.config.Listener.(droppingListener).Listener.(*relay.Endpoints).GetFailedHandshakeCount())
 	n.addRelay()
 	n.Launch()
 	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(daemon.ID), Address: n.relays[1].address}))
-	n.waitForReadiness(daemon, "TLS handshake with "+n.relays[1].address)
+	n.waitForCheck(daemon, "TLS handshake with "+n.relays[1].address)
 	n.WaitUntil("the relay is absent", func() bool { return n.queryRelay(daemon).Absent })
 
 	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(daemon.ID), Address: daemon.address}))
-	n.waitForReadiness(daemon, "")
+	n.waitForCheck(daemon, "")
 	n.WaitUntil("the relay is present", func() bool { return !n.queryRelay(daemon).Absent })
 }
 
@@ -68,11 +69,24 @@ func TestPublisherConfirmsAnAddressThatTheRelayCannotDial(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	n.startRelay(daemon)
-	n.waitForReadiness(daemon, os.ErrPermission.Error())
+	n.waitForCheck(daemon, os.ErrPermission.Error())
 	opened, err := publisher.Open(n.NewContext(), publisher.Config{Ledger: n.Client, Key: key, Logger: daemon.config.Logger})
 	require.NoError(t, err)
 	defer opened.Close()
-	n.waitForReadiness(daemon, "")
+	n.waitForCheck(daemon, "")
+}
+
+func TestRelayBehindALoadBalancerThatChecksReadinessConfirmsItsAddress(t *testing.T) {
+	n, daemon := startSingleRelay(t)
+	daemon.stop()
+	daemon.config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if node := daemon.node.Load(); address == daemon.address && (node == nil || node.CheckReadiness() != nil) {
+			return nil, errors.New("the load balancer has no ready server")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	n.startRelay(daemon)
+	n.waitForCheck(daemon, "")
 }
 
 func TestWithdrawnRelayIsNotReady(t *testing.T) {
@@ -84,5 +98,5 @@ func TestWithdrawnRelayIsNotReady(t *testing.T) {
 		return record.NoticeEndsAtMs == 0 && n.GetStatus().Epoch >= record.WithdrawableEpoch
 	})
 	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.WithdrawStake{RelayId: uint32(daemon.ID)}))
-	n.waitForReadiness(daemon, "withdrawn")
+	n.waitForCheck(daemon, "withdrawn")
 }

@@ -135,7 +135,7 @@ func (s *standingLog) logCase(ownCase *apiv1.Case) {
 	}
 }
 
-func registerStandingMetrics(registerer prometheus.Registerer, ledgerView *view.View) {
+func registerStandingMetrics(registerer prometheus.Registerer, ledgerView *view.View, checkAddress func() error) {
 	addGauge := func(name, help string, getValue func(*apiv1.Relay) uint64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "streamjury_relay_" + name, Help: help},
 			func() float64 { return float64(getValue(ledgerView.GetSnapshot().Relay)) })
@@ -158,6 +158,9 @@ func registerStandingMetrics(registerer prometheus.Registerer, ledgerView *view.
 		return record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_ACTIVE
 	})
 	addFlag("absent", "1 while the ledger counts the relay as absent and does not pay it.", (*apiv1.Relay).GetAbsent)
+	addFlag("address_confirmed", "0 while the relay's public address is not known to lead to this daemon.", func(*apiv1.Relay) bool {
+		return checkAddress() == nil
+	})
 	addFlag("ledger_connected", "1 while the relay is in contact with a majority of the ledger.", func(*apiv1.Relay) bool {
 		return ledgerView.IsConnected()
 	})

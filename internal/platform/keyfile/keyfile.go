@@ -20,8 +20,9 @@ const (
 	FormatVersion = 1
 
 	maxFileSize = 16 << 10
-	// A group may read, because systemd passes credentials to a service that way.
-	forbiddenPermissions = 0o027
+	// The file's group is trusted: systemd gives it read access to a credential, and Kubernetes gives an fsGroup write
+	// access at every mount. Whoever can read a key gains nothing by writing it.
+	forbiddenPermissions = 0o007
 )
 
 // storedKey is the JSON form. The public key detects a damaged seed, which would otherwise be a valid other key.
@@ -82,7 +83,7 @@ func GenerateSecret(path string) error {
 	return durable.CreateFile(path, fmt.Appendf(nil, "%x\n", secret))
 }
 
-// LoadSecret returns the file's content without surrounding white space. It refuses a file that other users can read.
+// LoadSecret returns the file's content without surrounding white space. It refuses a file that is open to users outside its group.
 func LoadSecret(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -100,7 +101,7 @@ func LoadSecret(path string) ([]byte, error) {
 	case len(content) > maxFileSize:
 		return nil, fmt.Errorf("%s is larger than %d bytes, so it is no key or secret", path, maxFileSize)
 	case info.Mode().Perm()&forbiddenPermissions != 0:
-		return nil, fmt.Errorf("%s has mode %#o, which gives other users access; run chmod 600 on it", path, info.Mode().Perm())
+		return nil, fmt.Errorf("%s has mode %#o, which gives other users access; run chmod 600 on it, or set defaultMode: 0440 on a Kubernetes secret", path, info.Mode().Perm())
 	}
 	return bytes.TrimSpace(content), nil
 }

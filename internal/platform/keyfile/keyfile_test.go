@@ -32,9 +32,16 @@ func TestGenerateWritesPrivateFileAndNeverReplacesOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "no temporary copy of the key may remain")
 
-	require.NoError(t, os.Chmod(path, 0o644))
-	_, err = Load(path)
-	require.ErrorContains(t, err, "chmod 600")
+	for _, mode := range []fs.FileMode{0o400, 0o440, 0o660} {
+		require.NoError(t, os.Chmod(path, mode))
+		_, err = Load(path)
+		require.NoError(t, err, "mode %#o", mode)
+	}
+	for _, mode := range []fs.FileMode{0o644, 0o602} {
+		require.NoError(t, os.Chmod(path, mode))
+		_, err = Load(path)
+		require.ErrorContains(t, err, "chmod 600", "mode %#o", mode)
+	}
 }
 
 func TestVersion1FileOpensAndDamageIsNamed(t *testing.T) {

@@ -13,6 +13,13 @@ import (
 // certificateReloadInterval bounds how often handshakes read the certificate's files.
 const certificateReloadInterval = time.Second
 
+// tls12CipherSuites have forward secrecy and authenticated encryption. Many proxies offer at most TLS 1.2 by default.
+var tls12CipherSuites = []uint16{
+	tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+	tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+	tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+}
+
 // NewReloadingTLSConfig returns a server configuration that presents the PEM certificate in certificateFile, and
 // follows renewals of the two files. While they are unreadable or do not match, it keeps the last valid pair.
 // A nil logger selects the default one.
@@ -21,7 +28,7 @@ func NewReloadingTLSConfig(certificateFile, keyFile string, logger *slog.Logger)
 	if err := files.loadCertificate(); err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: files.getCertificate}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, CipherSuites: tls12CipherSuites, GetCertificate: files.getCertificate}, nil
 }
 
 type certificateFiles struct {

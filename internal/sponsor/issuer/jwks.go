@@ -20,6 +20,15 @@ const (
 	maxJWKSRedirects = 10
 )
 
+var jwksClient = newJWKSClient(5 * time.Second)
+
+// newJWKSClient closes an HTTP/2 connection that answers no ping. The timeout of a request would leave it in the pool.
+func newJWKSClient(pingTimeout time.Duration) *http.Client {
+	pool := http.DefaultTransport.(*http.Transport).Clone()
+	pool.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * pingTimeout, PingTimeout: pingTimeout}
+	return &http.Client{Transport: pool, Timeout: jwksTimeout, CheckRedirect: checkJWKSRedirect}
+}
+
 func isLoopbackURL(location *url.URL) bool { return net.ParseIP(location.Hostname()).IsLoopback() }
 
 // checkJWKSRedirect allows plain HTTP only within the loopback network.
@@ -39,7 +48,7 @@ func fetchJWKS(ctx context.Context, location string, logger *slog.Logger) (keys 
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Client{Timeout: jwksTimeout, CheckRedirect: checkJWKSRedirect}).Do(request)
+	response, err := jwksClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
