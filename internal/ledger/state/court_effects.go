@@ -84,7 +84,7 @@ func (s *State) closeCase(r *relay, closed court.Effect) {
 // A leaving relay cannot be suspended, so its notice ends. A first suspension may still lapse, as after any short outage.
 func (s *State) applyMissingRoute(r *relay, finding *court.RouteFinding) {
 	switch {
-	case r.Record.Status == statusUnbonding && r.isTracked() && !finding.HasConfirmedDropping:
+	case r.Record.Status == statusUnbonding && r.IsTracked() && !finding.HasConfirmedDropping:
 		s.endService(r, statusUnbonding)
 	case r.Record.Status == statusSuspended && finding.IsRepeated:
 		r.ResumeRound = s.header.SealedRound + s.countRounds(rules.WindowEpochs*s.parameters.EpochMs)

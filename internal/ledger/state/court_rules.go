@@ -62,7 +62,7 @@ func (s *State) sealCourtRound() {
 func (s *State) skipCourtRound() {
 	for _, relayID := range s.leavingRelays.getSorted() {
 		r := lookUp(s.relays, relayID)
-		r.ensureCourtState().NoticeEndRound++
+		r.EnsureCourtState().NoticeEndRound++
 		courtRules2{s}.postponeNotice(r)
 	}
 	s.court.SkipRound(s.GetSealedRound(), s.GetTime())

@@ -14,13 +14,6 @@ import (
 // courtRules2 has its absence rules in downtime.go and its pay rules in held_pay.go.
 type courtRules2 struct{ *State }
 
-func (r *relay) ensureCourtState() *apiv1.RelayCourtState {
-	if r.Court == nil {
-		r.Court = new(apiv1.RelayCourtState)
-	}
-	return r.Court
-}
-
 func (r *relay) ensurePenalties() *apiv1.RelayPenalties {
 	if r.Record.Penalties == nil {
 		r.Record.Penalties = new(apiv1.RelayPenalties)
@@ -72,7 +65,7 @@ func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict, unreachableAt
 // rules 3, covers the votes at unreachableAtMs. If it is still unreachable, the next verdict takes its pay.
 func (s courtRules2) hasJustReturned(r *relay, unreachableAtMs int64) bool {
 	periods := r.Court.GetUnpaidPeriods()
-	if !r.isPaid() || len(periods) == 0 {
+	if !s.pay.IsPaid(r.RelayState) || len(periods) == 0 {
 		return false
 	}
 	last, votedAtMs := periods[len(periods)-1], s.header.TimeMs
@@ -85,7 +78,7 @@ func (s courtRules2) hasJustReturned(r *relay, unreachableAtMs int64) bool {
 // checkMaintenance lets the owner of a relay that is down announce that, which stops further downtime from counting.
 func (s courtRules2) checkMaintenance(r *relay, isEnabled bool) error {
 	switch {
-	case !r.isBonded(), !isEnabled && r.Record.Status == statusSuspended:
+	case !r.IsBonded(), !isEnabled && r.Record.Status == statusSuspended:
 		return rejectStatus(r)
 	case isEnabled && r.getService() == court.ServiceActive && court.BlocksMaintenance(s.getOpenCase(r)):
 		return rejectMaintenance(r)
@@ -96,7 +89,7 @@ func (s courtRules2) checkMaintenance(r *relay, isEnabled bool) error {
 // startNotice puts a paused relay with unreleased pay back on its streams, so that no exit avoids being sampled. A relay that
 // is under audit gets the time of a jury. No later flag lengthens the notice, so the operator can rely on its end.
 func (s courtRules2) startNotice(r *relay) (int64, error) {
-	hasPayAtRisk := len(r.FormerPositions) > 0 && (r.Record.HeldPay > 0 || s.header.Epoch > 0 && r.PaidMs > 0)
+	hasPayAtRisk := len(r.FormerPositions) > 0 && (r.Record.HeldPay > 0 || s.header.Epoch > 0 && s.pay.GetPaidMs(r.RelayState) > 0)
 	if r.Record.Status != statusActive && hasPayAtRisk {
 		if r.Record.Status == statusMaintenance && r.Record.Absent && !s.rules.limitsWaitsForService {
 			return 0, transaction.Reject(transaction.WrongState, "relay %d is absent; start it, because it serves a notice before it leaves", r.Record.Id)
@@ -108,7 +101,7 @@ func (s courtRules2) startNotice(r *relay) (int64, error) {
 		noticeMs = 2 * s.parameters.EpochMs
 	}
 	if len(r.assignments) > 0 || hasPayAtRisk {
-		r.ensureCourtState().NoticeOwedMs = noticeMs / 2
+		r.EnsureCourtState().NoticeOwedMs = noticeMs / 2
 		r.Court.NoticeEndRound = s.header.SealedRound + s.countRounds(noticeMs)
 	}
 	return noticeMs, nil
@@ -117,7 +110,7 @@ func (s courtRules2) startNotice(r *relay) (int64, error) {
 // advanceNotice renews a notice of which the relay served less than half, or that ends while a jury's majority or a
 // sentinel requires its service. It counts rounds, so a ledger outage serves no notice, and takes no time from a supported case.
 func (s courtRules2) advanceNotice(r *relay) {
-	stored := r.ensureCourtState()
+	stored := r.EnsureCourtState()
 	if !r.Record.Absent {
 		stored.NoticeOwedMs = max(0, stored.NoticeOwedMs-s.parameters.RoundMs)
 	}

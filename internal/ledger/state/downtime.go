@@ -9,12 +9,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// maxUnpaidPeriods bounds RelayCourtState.unpaid_periods. Beyond it the oldest two merge, in the relay's favor.
-const maxUnpaidPeriods = 8
-
 func (r *relay) getService() court.Service {
 	switch status := r.Record.Status; {
-	case !r.isTracked():
+	case !r.IsTracked():
 		return court.ServiceEnded
 	case status == statusSuspended, r.Record.Absent && status != statusMaintenance:
 		return court.ServiceDown
@@ -125,46 +122,21 @@ func (s *State) exceedsColludingStake(relays []*relay) bool {
 }
 
 func (s courtRules2) recordService(r *relay, timeMs int64) {
-	isPaid, sinceMs := r.isServing() && !r.Record.Absent, r.Court.GetUnpaidSinceMs()
+	isPaid, sinceMs := r.IsServing() && !r.Record.Absent, r.Court.GetUnpaidSinceMs()
 	if !isPaid && sinceMs == 0 {
-		r.ensureCourtState().UnpaidSinceMs = timeMs
+		r.EnsureCourtState().UnpaidSinceMs = timeMs
 		s.court.InterruptCase(r.getID())
 	}
 	if isPaid && sinceMs != 0 {
-		r.addUnpaidPeriod(sinceMs, timeMs)
+		r.AddUnpaidPeriod(sinceMs, timeMs)
 		r.Court.UnpaidSinceMs = 0
 	}
-}
-
-func (r *relay) addUnpaidPeriod(startMs, endMs int64) {
-	periods := r.ensureCourtState().UnpaidPeriods
-	if count := len(periods); count > 0 && startMs <= periods[count-1].EndedAtMs {
-		periods[count-1].EndedAtMs = max(periods[count-1].EndedAtMs, endMs)
-		return
-	}
-	if periods = append(periods, &apiv1.DowntimePeriod{StartedAtMs: startMs, EndedAtMs: endMs}); len(periods) > maxUnpaidPeriods {
-		periods[1].StartedAtMs, periods = periods[0].StartedAtMs, periods[1:]
-	}
-	r.Court.UnpaidPeriods = periods
 }
 
 // deductDowntime takes the pay for proved downtime, less what is unpaid or unobserved. The share of the current epoch
 // is deducted when that is settled.
 func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.DowntimePeriod) {
-	stored, downMs := r.ensureCourtState(), period.DownMs-s.countUnobservedMs(period.StartedAtMs, period.EndedAtMs)
-	for _, unpaid := range stored.UnpaidPeriods {
-		downMs -= court.GetOverlapMs(period, unpaid.StartedAtMs, unpaid.EndedAtMs)
-	}
-	for _, undecided := range r.Undecided { // The suspension that follows leaves this time unpaid.
-		downMs -= court.GetOverlapMs(period, undecided.Period.StartMs, undecided.Period.EndMs)
-	}
-	if stored.UnpaidSinceMs != 0 {
-		downMs -= court.GetOverlapMs(period, stored.UnpaidSinceMs, period.EndedAtMs)
-	} else if r.AwaitsContact {
-		downMs -= court.GetOverlapMs(period, r.ClockAtMs, period.EndedAtMs)
-	} else { // The suspension that follows leaves this time unpaid.
-		downMs -= court.GetOverlapMs(period, max(r.ClockAtMs, s.getMissedKeepaliveMs(r)), period.EndedAtMs)
-	}
+	stored, downMs := r.EnsureCourtState(), period.DownMs-s.pay.CountUnpaidMs(r.RelayState, period)
 	// Two sentinels, or a sentinel and a jury, can prove the same downtime.
 	startMs := max(period.StartedAtMs, stored.DeductedUntilMs)
 	if downMs <= 0 || startMs >= period.EndedAtMs {

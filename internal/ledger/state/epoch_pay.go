@@ -53,13 +53,13 @@ func (s *State) updateJoinedEpochs() {
 
 // settleEpochPay runs once the relay has its payment for the current epoch.
 func (s *State) settleEpochPay(r *relay) {
-	stored := r.ensureCourtState()
+	stored := r.EnsureCourtState()
 	stored.Epochs = slices.DeleteFunc(stored.Epochs, func(earned *apiv1.EpochPay) bool { return !s.isDeductible(earned.Epoch) })
 	// A running relay sends its subscribers to their new route at once. The rest of its maintenance must not offset their claims.
 	unroutedMs := max(0, stored.MaintenanceMs-s.getGraceMs())
 	stored.MaintenanceMs = 0
 	joinsNextEpoch := s.awaitsServiceReports()
-	if r.findEpochPay(s.header.Epoch) == nil && (!joinsNextEpoch || !r.isTracked()) {
+	if r.FindEpochPay(s.header.Epoch) == nil && (!joinsNextEpoch || !r.IsTracked()) {
 		return
 	}
 	earned := s.ensureEpochPay(r)
@@ -78,38 +78,9 @@ func (s *State) settleEpochPay(r *relay) {
 	s.settleDowntime(r, earned)
 }
 
-// recordReportedService counts the time once for each sponsor, however many of its streams the relay served.
-func (s *State) recordReportedService(pay *apiv1.SponsorPay, startMs, endMs int64) {
-	if s.rules.pricesServiceByEpoch && (pay.ReportedUntilMs == 0 || startMs < pay.ReportedFromMs) {
-		pay.ReportedMs += s.countUnobservedMs(startMs, min(endMs, pay.ReportedFromMs))
-		pay.ReportedFromMs = startMs
-	}
-	pay.ReportedMs += s.countUnobservedMs(max(startMs, pay.ReportedUntilMs), endMs)
-	pay.ReportedUntilMs = max(pay.ReportedUntilMs, endMs)
-}
-
-func (r *relay) findEpochPay(lastEpoch uint64) *apiv1.EpochPay {
-	for _, earned := range r.Court.GetEpochs() {
-		if earned.Epoch == lastEpoch {
-			return earned
-		}
-	}
-	return nil
-}
-
-// findSponsorPay returns nil when the relay earned nothing from the sponsor.
-func (r *relay) findSponsorPay(lastEpoch uint64, sponsorID uint32) *apiv1.SponsorPay {
-	for _, pay := range r.findEpochPay(lastEpoch).GetSponsors() {
-		if pay.SponsorId == sponsorID {
-			return pay
-		}
-	}
-	return nil
-}
-
 // ensureEpochPay returns the relay's record of the current epoch.
 func (s *State) ensureEpochPay(r *relay) *apiv1.EpochPay {
-	stored := r.ensureCourtState()
+	stored := r.EnsureCourtState()
 	if len(stored.Epochs) == 0 || stored.Epochs[len(stored.Epochs)-1].Epoch != s.header.Epoch {
 		stored.Epochs = append(stored.Epochs, &apiv1.EpochPay{Epoch: s.header.Epoch})
 	}
@@ -131,11 +102,17 @@ func (s courtRules2) recordSponsorPay(charges []apiv1.StreamCharge) {
 }
 
 func (s *State) ensureSponsorPay(r *relay, sponsorID uint32) *apiv1.SponsorPay {
-	pay := r.findSponsorPay(s.header.Epoch, sponsorID)
+	pay := r.FindSponsorPay(s.header.Epoch, sponsorID)
 	if pay == nil {
 		pay = &apiv1.SponsorPay{SponsorId: sponsorID}
 		earned := s.ensureEpochPay(r)
 		earned.Sponsors = append(earned.Sponsors, pay)
 	}
 	return pay
+}
+
+// isPayFinal reports whether no claim or verdict can reach the pay for epoch after the current epoch.
+func (s *State) isPayFinal(epoch uint64) bool {
+	_, lastEpoch := s.getJoinedEpochs(epoch)
+	return !s.isDeductible(lastEpoch)
 }

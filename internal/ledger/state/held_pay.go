@@ -51,7 +51,7 @@ func (s *State) forfeitHeldPay(r *relay, caseID uint64) {
 // releaseHeldPay moves the income that is older than collateralEpochs to the owner's account, unless a case holds it
 // or the relay is leaving.
 func (s *State) releaseHeldPay(r *relay) {
-	if !r.isBonded() || s.getCourtRules().holdsAllPay(r) {
+	if !r.IsBonded() || s.getCourtRules().holdsAllPay(r) {
 		return
 	}
 	recentIncome := r.CourtIncome
@@ -89,7 +89,7 @@ func (s courtRules2) recordIncome(r *relay, amount uint64) {
 		s.markRelayChanged(r)
 	}
 	isUncontested := s.rules.limitsWaitsForService && r.Record.OpenCaseId == 0 && !s.isEpochMostlyUnobserved()
-	stored, countsEpoch := r.ensureCourtState(), (2*r.PaidMs >= s.parameters.EpochMs || isUncontested) && !s.awaitsServiceReports()
+	stored, countsEpoch := r.EnsureCourtState(), (2*r.PaidMs >= s.parameters.EpochMs || isUncontested) && !s.awaitsServiceReports()
 	if !countsEpoch {
 		stored.UnservedEpochCount++
 	}

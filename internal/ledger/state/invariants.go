@@ -45,7 +45,7 @@ func (s *State) CheckInvariants() error {
 			return fmt.Errorf("relay %d: %w", checked.Record.Id, err)
 		}
 	}
-	return s.checkPositionLoads()
+	return errors.Join(s.pay.CheckInvariants(), s.checkPositionLoads())
 }
 
 // checkPositionLoads compares the incrementally maintained loads with those that a restored state would have.
@@ -102,12 +102,12 @@ func (s *State) checkStream(checked *stream) error {
 			continue
 		}
 		holder := lookUp(s.relays, relayID)
-		if holder == nil || !holder.isServing() || slices.Index(record.RelayIds, relayID) != position {
+		if holder == nil || !holder.IsServing() || slices.Index(record.RelayIds, relayID) != position {
 			return fmt.Errorf("position %d has relay %d, which is unknown, not serving or listed twice", position, relayID)
 		}
 	}
 	for _, reservation := range checked.Reservations {
-		if holder := lookUp(s.relays, reservation.RelayId); holder == nil || !holder.isTracked() || int(reservation.Position) >= len(record.RelayIds) {
+		if holder := lookUp(s.relays, reservation.RelayId); holder == nil || !holder.IsTracked() || int(reservation.Position) >= len(record.RelayIds) {
 			return fmt.Errorf("relay %d has a reservation, but it has departed or the position does not exist", reservation.RelayId)
 		}
 	}
@@ -117,11 +117,6 @@ func (s *State) checkStream(checked *stream) error {
 		}
 		if !isValidPrice(ended.Price) {
 			return fmt.Errorf("ended service period of relay %d has a price with relay_count 0", ended.RelayId)
-		}
-	}
-	for _, unreported := range checked.UnreportedService {
-		if lookUp(s.relays, unreported.RelayId) == nil || unreported.Period == nil || !isValidPrice(unreported.Price) {
-			return fmt.Errorf("unreported service of relay %d has an unknown relay, no period or a price with relay_count 0", unreported.RelayId)
 		}
 	}
 	return nil
@@ -136,13 +131,6 @@ func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 	}
 	if record.OpenCaseId != 0 && s.court.GetCase(protocol.CaseID(record.OpenCaseId)) == nil {
 		return fmt.Errorf("open_case_id %d is not an open case", record.OpenCaseId)
-	}
-	for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided, r.ReclaimableTime) {
-		if undecided.Period == nil || slices.ContainsFunc(undecided.Streams, func(held *statepb.StreamPrice) bool {
-			return lookUp(s.streams, held.StreamId) == nil || held.Price.GetRelayCount() == 0
-		}) {
-			return fmt.Errorf("undecided time of epoch %d has no period, an unknown stream or a price with relay_count 0", undecided.Epoch)
-		}
 	}
 	for _, former := range r.FormerPositions {
 		if lookUp(s.streams, former.StreamId) == nil {

@@ -52,7 +52,7 @@ func (s *State) closeExemptPeriod(r *relay) {
 	epochLength := protocol.GetEpochLength(s.parameters)
 	closed.EndedAtMs = s.header.TimeMs + rules.GetExcusedRestart(epochLength).Milliseconds()
 	// A jury can report downtime up to a window after it, and its record lasts for another.
-	stored, oldestMs := r.ensureCourtState(), s.header.TimeMs-2*court.GetDowntimeWindow(s.rules.version, epochLength).Milliseconds()
+	stored, oldestMs := r.EnsureCourtState(), s.header.TimeMs-2*court.GetDowntimeWindow(s.rules.version, epochLength).Milliseconds()
 	stored.ExemptPeriods = append(slices.DeleteFunc(stored.ExemptPeriods, func(period *apiv1.DowntimePeriod) bool { return period.EndedAtMs < oldestMs }), closed)
 }
 

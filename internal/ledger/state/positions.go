@@ -40,14 +40,11 @@ func (t *stream) hasRelay(r *relay) bool { return slices.Contains(t.Record.Relay
 // assignPosition gives a position of an open stream to r, which holds none of that stream, and displaces its holder.
 func (s *State) assignPosition(assigned *stream, position int, r *relay) {
 	s.endServicePeriod(assigned, position)
-	s.advanceConfirmedClock(r, s.header.TimeMs)
-	assigned.Record.RelayIds[position], assigned.PeriodStarts[position] = r.Record.Id, r.getPaidMsAt(s.header.TimeMs)
+	s.pay.StartTenure(assigned.StreamState, position, r.RelayState)
+	assigned.Record.RelayIds[position] = r.Record.Id
 	r.addAssignment(assigned, position)
 	s.markRelayChanged(r)
 	s.markRouteChanged(assigned)
-	if endMs := s.getUnobservedEndMs(); endMs != 0 {
-		assigned.setCreditedUntil(position, endMs)
-	}
 	if !slices.Contains(assigned.Record.RelayIds, 0) {
 		s.indexVacancies(assigned)
 	}
@@ -119,29 +116,10 @@ func (s *State) endServicePeriod(vacated *stream, position int) {
 	if holder == nil {
 		return
 	}
-	s.keepUnreportedService(vacated, position)
-	s.advanceConfirmedClock(holder, s.header.TimeMs)
-	if paidMs := holder.PaidMs - vacated.PeriodStarts[position]; paidMs > 0 && s.header.Epoch > 0 {
-		vacated.addEndedPeriod(holder.Record.Id, paidMs, nil)
-	}
+	s.pay.EndTenure(vacated.StreamState, position, holder.RelayState)
 	vacated.Record.RelayIds[position], vacated.PeriodStarts[position] = 0, 0
 	holder.removeAssignment(vacated)
 	s.markRelayChanged(holder)
-}
-
-// addEndedPeriod keeps one element for each relay and price, however often that relay leaves and returns. A nil price is
-// the current one.
-func (t *stream) addEndedPeriod(relayID uint32, paidMs int64, price *statepb.Price) {
-	if price != nil && price.EqualVT(t.getPrice()) {
-		price = nil
-	}
-	for _, ended := range t.EndedPeriods {
-		if ended.RelayId == relayID && ended.Price.EqualVT(price) {
-			ended.PaidMs += paidMs
-			return
-		}
-	}
-	t.EndedPeriods = append(t.EndedPeriods, &statepb.EndedPeriod{RelayId: relayID, PaidMs: paidMs, Price: price})
 }
 
 // shareStream reports whether both relays hold a position of the same stream.

@@ -8,13 +8,15 @@ import (
 // refundClosedStreams follows a settlement's charges. A closed stream keeps only what a later settlement can still charge,
 // which is nothing before rules 3.
 func (s *State) refundClosedStreams() {
-	undecidedPay := s.sumUndecidedPay()
-	for _, closed := range s.liveStreams {
-		if closed.Record.Status != apiv1.StreamStatus_STREAM_STATUS_CLOSING {
-			continue
+	var closing []*statepb.StreamState
+	for _, live := range s.liveStreams {
+		if live.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING {
+			closing = append(closing, live.StreamState)
 		}
-		if reserved := undecidedPay[closed.Record.Id]; s.awaitsReportOf(closed) || reserved > 0 {
-			s.refundAmount(closed, subtractSaturating(closed.Record.Deposit, addSaturating(reserved, s.sumUnreportedPay(closed))))
+	}
+	for index, reserved := range s.pay.ListReserves(closing) {
+		if closed := lookUp(s.streams, closing[index].Record.Id); reserved > 0 {
+			s.refundAmount(closed, subtractSaturating(closed.Record.Deposit, reserved))
 		} else {
 			s.refundDeposit(closed)
 		}

@@ -41,20 +41,6 @@ func (r *relay) countsAsAbsent() bool {
 	return r.Record.Absent && (r.isMember() || r.AwaitsFirstKeepalive && r.Record.Status == statusActive)
 }
 
-// isBonded reports whether the relay has neither left nor been ejected.
-func (r *relay) isBonded() bool {
-	status := r.Record.Status
-	return status == statusActive || status == statusMaintenance || status == statusSuspended
-}
-
-// isServing reports whether the relay owes service on the positions that it holds.
-func (r *relay) isServing() bool {
-	return r.Record.Status == statusActive || r.Record.NoticeEndsAtMs != 0
-}
-
-// isTracked reports whether the ledger follows the relay's presence.
-func (r *relay) isTracked() bool { return r.isBonded() || r.isServing() }
-
 // isAssignable disregards presence before the launch, so that a network can be set up before its relays start.
 func (s *State) isAssignable(r *relay) bool {
 	return r.Record.Status == statusActive && r.getQualifyingStake() >= s.parameters.MinStake &&
@@ -81,12 +67,11 @@ func (s *State) mutateRelay(r *relay, mutate func()) { s.mutateRelayAt(s.header.
 // mutateRelayAt is mutateRelay for a change that affects pay from timeMs on, which may be in the past.
 func (s *State) mutateRelayAt(timeMs int64, r *relay, mutate func()) {
 	previousStatus, previousStake, wasAssignable := r.Record.Status, r.Record.Stake, s.isAssignable(r)
-	s.advanceConfirmedClock(r, timeMs)
+	s.pay.BeginStatusChange(r.RelayState, timeMs)
 	poolIndex := s.unindexRelay(r)
 	mutate()
 	s.indexRelay(r, poolIndex)
-	s.decideTimeAfterStatusChange(r)
-	s.noteServiceChange(r, min(timeMs, r.ClockAtMs))
+	s.noteServiceChange(r, s.pay.EndStatusChange(r.RelayState, timeMs))
 	if s.isAssignable(r) && (!wasAssignable || r.Record.Stake > previousStake) {
 		s.header.PoolGrew = true
 	}
@@ -166,25 +151,4 @@ func (s *State) countRelay(r *relay, sign int) {
 
 func comparePoolOrder(left, right *relay) int {
 	return cmp.Or(cmp.Compare(right.Record.Stake, left.Record.Stake), cmp.Compare(left.Record.Id, right.Record.Id))
-}
-
-// advanceClock accounts the time up to timeMs as paid or unpaid. An earlier timeMs has no effect.
-func (r *relay) advanceClock(timeMs int64) {
-	elapsedMs := timeMs - r.ClockAtMs
-	if elapsedMs <= 0 {
-		return
-	}
-	r.ClockAtMs = timeMs
-	switch {
-	case r.isPaid():
-		r.PaidMs += elapsedMs
-	case r.isTracked():
-		r.UnpaidMs += elapsedMs
-		if r.Record.Status == statusMaintenance && !r.Record.Absent && r.Court != nil {
-			r.Court.MaintenanceMs += elapsedMs
-		}
-		if r.AwaitsContact && r.Court.GetUnpaidSinceMs() == 0 {
-			r.addUnpaidPeriod(timeMs-elapsedMs, timeMs)
-		}
-	}
 }

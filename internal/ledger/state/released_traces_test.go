@@ -107,7 +107,7 @@ func TestRules3TracesKeepTheirDigests(t *testing.T) {
 func TestRules3TracesDetectEachDisabledRule(t *testing.T) {
 	traces, names := readTraces(t, rules3TracesPath), state.ListEnabledRules(3)
 	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(state.ListEnabledRules(2), name) })
-	require.Len(t, names, 27)
+	require.Len(t, names, 25)
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

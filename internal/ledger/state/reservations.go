@@ -21,7 +21,7 @@ func reservePosition(reserved *stream, position uint32, r *relay) {
 // reclaimPositions waits until the relay is both active and present, so that no working substitute is displaced by
 // a relay that is down.
 func (s *State) reclaimPositions(r *relay) {
-	if mayReclaim := r.Record.Status == statusActive || s.rules.reclaimsDuringNotice && r.isServing(); !mayReclaim || r.Record.Absent {
+	if mayReclaim := r.Record.Status == statusActive || s.rules.reclaimsDuringNotice && r.IsServing(); !mayReclaim || r.Record.Absent {
 		return
 	}
 	for _, former := range r.FormerPositions {

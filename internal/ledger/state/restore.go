@@ -33,6 +33,7 @@ func ReadSnapshot(initial *apiv1.Genesis, reader io.Reader) (*State, error) {
 		}
 	}
 	s.restoreRelayIndexes()
+	s.pay = s.newPayRules()
 	if err := s.CheckInvariants(); err != nil {
 		return nil, fmt.Errorf("state snapshot: %w", err)
 	}
@@ -185,7 +186,7 @@ func (s *State) restoreRelayIndexes() {
 	}
 	compareHeardRounds := func(left, right *relay) int { return cmp.Compare(left.HeardRound, right.HeardRound) }
 	for _, r := range slices.SortedFunc(slices.Values(s.relays), compareHeardRounds) {
-		if r.isTracked() && !r.Record.Absent {
+		if r.IsTracked() && !r.Record.Absent {
 			r.presence = s.presentRelays.PushBack(r)
 		}
 	}

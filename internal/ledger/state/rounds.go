@@ -24,37 +24,30 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	if s.header.Epoch == 0 {
 		s.activateScheduledRules()
 	}
-	if int64(now)-s.header.TimeMs > s.parameters.RoundMs+interruptionDelayMs {
-		s.RecordInterruption()
-	}
-	if int64(now)-s.header.TimeMs > 2*s.parameters.RoundMs {
-		s.excuseDueKeepalives(int64(now))
-	}
-	s.limitPendingReturns(int64(now))
+	s.pay.BeginSeal(int64(now))
 	previousTimeMs := s.header.TimeMs
 	isGapJudged := false
 	for endedCount := 0; ; endedCount++ {
 		// Rules 2 judge the rest of the gap again at each epoch's end, when every keepalive may look overdue.
-		if s.rules.excludesUnobservedTime && (!isGapJudged || !s.rules.decidesSilenceOnContact) {
+		if s.rules.version == 2 || s.rules.version > 2 && !isGapJudged {
 			s.recordUnobservedTime(int64(now))
 			isGapJudged = true
 		}
 		epochEnd := s.GetNextEpochEnd()
 		if epochEnd == 0 || now < epochEnd {
 			s.recordOverload(int64(now))
-			s.advanceTime(int64(now))
+			s.pay.AdvanceTime(int64(now))
 			break
 		}
 		if endedCount == maxEpochsPerSeal || len(s.pendingMovements) > maxMovementsPerSeal {
 			break
 		}
 		s.recordOverload(int64(epochEnd))
-		s.advanceTime(int64(epochEnd))
-		s.expireInterruptedTime()
+		s.pay.AdvanceTime(int64(epochEnd))
+		s.pay.EndEpoch()
 		s.endEpoch(now)
 	}
-	s.header.PendingReturns = nil
-	s.expireInterruptions()
+	s.pay.EndSeal()
 	s.renewFreeUnits(previousTimeMs)
 	s.expireUnobservedPeriods()
 	s.requests.removeExpired(s.header.TimeMs)
@@ -102,17 +95,14 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	}
 	s.header.MoveCount = 0
 	for _, r := range s.relays {
-		r.PaidMs, r.UnpaidMs, r.CarriedUnpaidMs, r.ClockAtMs, r.load = 0, 0, 0, s.header.TimeMs, 0
+		r.PaidMs, r.UnpaidMs, r.CarriedUnpaidMs, r.load = 0, 0, 0, 0
 	}
+	s.pay.StartEpoch()
 	// Rules 2 pay reported service at the current price, so they change nothing during an outage of the ledger.
 	appliesUpdates := s.rules.pricesServiceByEpoch || s.getUnobservedEndMs() < s.header.TimeMs
 	for _, current := range s.liveStreams {
-		clear(current.PeriodStarts)
 		current.EndedPeriods, current.ReportedServiceMs, current.CarriedServiceMs = nil, 0, 0
-		s.expireUnreportedService(current)
-		if len(s.header.UnobservedPeriods) == 0 || !current.isOpen() {
-			current.CreditedUntilMs = nil
-		}
+		s.pay.StartStreamEpoch(current.StreamState)
 		s.expireAudiences(current)
 		current.updateWeight()
 		for _, relayID := range current.Record.RelayIds {

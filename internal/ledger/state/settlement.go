@@ -14,7 +14,6 @@ import (
 // settlement makes a constant number of allocations.
 type settlementBuilder struct {
 	// Indexed by relay ID.
-	paidMs    []int64
 	isSlashed []bool
 	earnings  []uint64
 	// roundingLosses is what rounding has cost each relay so far, in 1/fractionScale units.
@@ -27,6 +26,7 @@ type settlementBuilder struct {
 	relayAmounts []uint64
 	latePays     []latePay
 	// These belong to the stream that is being charged.
+	holderMs       [MaxRelayCount]int64
 	servicePeriods []servicePeriod
 	unpaidRelayIDs []uint32
 }
@@ -49,7 +49,6 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	builder := settlementBuilder{
 		carriesRounding:   s.rules.carriesRounding,
 		listsUnpaidRelays: s.rules.listsUnpaidRelays,
-		paidMs:            make([]int64, len(s.relays)+1),
 		isSlashed:         make([]bool, len(s.relays)+1),
 		earnings:          make([]uint64, len(s.relays)+1),
 		roundingLosses:    make([]int64, len(s.relays)+1),
@@ -57,13 +56,13 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		relayIDs:          make([]uint32, 0, s.totals.positionCount*9/8),
 		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
-	s.closeClocks()
-	s.expireReclaimableTime()
+	measureService := s.pay.MeasureEpoch()
 	for _, r := range s.relays {
-		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
+		builder.isSlashed[r.Record.Id] = r.Slashed
 		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
 	}
 	for charged := range iteratePrefetched(s.liveStreams, prefetchStreams) {
+		measureService(charged.StreamState, builder.holderMs[:])
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
 		s.updatePositionLoad(charged)
 	}
@@ -93,7 +92,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 			r.RoundingLoss = builder.roundingLosses[r.Record.Id]
 		}
 		s.payRelay(r, amount)
-		undecidedMs := s.sumUndecidedMs(r)
+		undecidedMs := s.pay.SumUndecidedMs(r.RelayState)
 		hasShortfall := r.UnpaidMs > 0 || r.CarriedUnpaidMs != 0 || undecidedMs > 0 && len(r.assignments) > 0
 		if amount > 0 || hasShortfall && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
@@ -144,7 +143,7 @@ func (b *settlementBuilder) roundEarnedPay(charged *stream, price *statepb.Price
 func (b *settlementBuilder) collectServicePeriods(charged *stream, price *statepb.Price) (totalMs int64) {
 	b.servicePeriods = b.servicePeriods[:0]
 	for position, relayID := range charged.Record.RelayIds {
-		if paidMs := b.paidMs[relayID] - charged.PeriodStarts[position]; paidMs > 0 && price == nil {
+		if paidMs := b.holderMs[position]; paidMs > 0 && price == nil {
 			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: relayID, paidMs: paidMs})
 			totalMs += paidMs
 		}

@@ -74,14 +74,14 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 		},
 		NeverSeen:            neverSeen,
 		AwaitsFirstKeepalive: !neverSeen && s.rules.needsFirstKeepalive,
-		ClockAtMs:            s.header.TimeMs,
 		RecentPay:            make([]uint64, collateralEpochs),
 	})
+	s.pay.AddRelay(joined.RelayState)
 	s.mutateRelay(joined, func() { joined.Record.Status = statusActive })
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, join.Stake, newBalanceHolding(signer[:]), newStakeHolding(joined))
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, bond, newBalanceHolding(signer[:]), newBondHolding(joined))
 	if !neverSeen {
-		s.recordContact(joined, s.getCurrentDate())
+		s.recordContact(joined, s.header.TimeMs)
 	}
 	return []uint64{uint64(joined.Record.Id)}, nil
 }
@@ -99,7 +99,7 @@ func (s *State) authorizeOwner(signer identity.PublicKey, relayID uint32) (*rela
 
 func (s *State) authorizeBondedOwner(signer identity.PublicKey, relayID uint32) (*relay, error) {
 	r, err := s.authorizeOwner(signer, relayID)
-	if err == nil && !r.isBonded() {
+	if err == nil && !r.IsBonded() {
 		return nil, rejectStatus(r)
 	}
 	return r, err
@@ -127,7 +127,7 @@ func (s *State) updateRelay(signer identity.PublicKey, update *apiv1.UpdateRelay
 	if err != nil {
 		return err
 	}
-	if !r.isTracked() {
+	if !r.IsTracked() {
 		return rejectStatus(r)
 	}
 	if err := validateEndpoint(update.Address, update.WebsocketUrl); err != nil {
@@ -222,7 +222,7 @@ func (s *State) withdrawStake(signer identity.PublicKey, request *apiv1.Withdraw
 		return rejectStatus(r)
 	case record.OpenCaseId != 0:
 		return transaction.Reject(transaction.WrongState, "relay %d cannot withdraw until case %d closes", record.Id, record.OpenCaseId)
-	case r.isServing() || s.header.Epoch < record.WithdrawableEpoch:
+	case r.IsServing() || s.header.Epoch < record.WithdrawableEpoch:
 		if s.rules.omitsRejectionReasons {
 			record = s.GetRelay(r.getID())
 		}

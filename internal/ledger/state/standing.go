@@ -28,6 +28,13 @@ func (s *State) ObserveStream(id protocol.StreamID) StreamObservation {
 	if observed == nil {
 		return StreamObservation{}
 	}
+	result := s.observeTraffic(observed)
+	result.ServedMs = s.pay.CountServedMs(observed.StreamState)
+	return result
+}
+
+// observeTraffic leaves out ServedMs.
+func (s *State) observeTraffic(observed *stream) StreamObservation {
 	result := StreamObservation{Record: observed.Record, HasReportTimes: s.rules.recordsReportTimes}
 	result.RateReportedAtMs, result.AudienceReportedAtMs = s.getConfirmationTimesMs(observed.Record)
 	result.IsRateCurrent, result.IsAudienceCurrent = s.isReportCurrent(result.RateReportedAtMs), s.isReportCurrent(result.AudienceReportedAtMs)
@@ -40,12 +47,6 @@ func (s *State) ObserveStream(id protocol.StreamID) StreamObservation {
 			result.ServingPositions |= 1 << position
 			result.ServedDeliveries += observed.getPositionDeliveries(position)
 		}
-		if s.header.Epoch > 0 {
-			result.ServedMs += holder.getPaidMsAt(s.header.TimeMs) - observed.PeriodStarts[position]
-		}
-	}
-	for _, ended := range observed.EndedPeriods {
-		result.ServedMs += ended.PaidMs
 	}
 	return result
 }
@@ -64,7 +65,7 @@ func (s *State) isReportCurrent(reportedAtMs int64) bool {
 
 func (s *State) sumCurrentDeliveries() (deliveries uint64) {
 	for live := range iteratePrefetched(s.liveStreams, prefetchStreams) {
-		if observed := s.ObserveStream(live.getID()); observed.IsRateCurrent && observed.IsAudienceCurrent {
+		if observed := s.observeTraffic(live); observed.IsRateCurrent && observed.IsAudienceCurrent {
 			deliveries += observed.ServedDeliveries
 		}
 	}

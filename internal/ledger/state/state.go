@@ -15,6 +15,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/state/pay"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -41,6 +42,7 @@ type State struct {
 
 	// These fields derive from the stored ones; ReadSnapshot rebuilds them.
 	rules              *ruleSet
+	pay                pay.Rules
 	sponsorsByKey      map[identity.PublicKey]*sponsor // By sponsor key and by service key.
 	relaysByNodeKey    map[identity.PublicKey]*relay
 	retiredNodeKeys    map[identity.PublicKey]bool
@@ -95,6 +97,7 @@ func New(initial *apiv1.Genesis) (*State, error) {
 		Membership: new(apiv1.Membership),
 	}
 	s.rules = getRuleSet(1)
+	s.pay = s.newPayRules()
 	for _, member := range initial.Members {
 		s.header.LastMemberId = max(s.header.LastMemberId, member.Id)
 	}

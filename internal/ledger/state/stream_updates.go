@@ -102,7 +102,7 @@ func (s *State) applyDeferredSettings(changed *stream) {
 	if record.NextPayPerEpoch == 0 && record.NextRelayCount == 0 {
 		return
 	}
-	s.keepPrice(changed)
+	s.pay.EndPrice(changed.StreamState)
 	record.Settings.PayPerEpoch = cmp.Or(record.NextPayPerEpoch, record.Settings.PayPerEpoch)
 	if record.NextRelayCount != 0 {
 		s.resizeStream(changed, record.NextRelayCount)

@@ -29,8 +29,6 @@ type ruleSet struct {
 	maxStakedRelayCount         int
 	maxEventBytes               int
 
-	// excludesUnobservedTime pays for an outage of the ledger only on evidence of service.
-	excludesUnobservedTime bool
 	// carriesRounding takes each relay's and stream's rounding error into the next settlement.
 	carriesRounding bool
 	// reclaimsDuringNotice returns reserved positions to a leaving relay too.
@@ -70,10 +68,6 @@ type ruleSet struct {
 	listsUnpaidRelays bool
 	// pricesServiceByEpoch lets no ledger outage delay an update. Service that is paid later keeps its relay and its price.
 	pricesServiceByEpoch bool
-	// decidesSilenceOnContact lets the keepalive that ends a silence decide its pay, whatever interrupted the ledger in it.
-	decidesSilenceOnContact bool
-	// datesPresenceReports dates a keepalive by the time in its report, not by the report's position in the log.
-	datesPresenceReports bool
 	// countsJoinedEpochsOnce keeps the epochs before a ledger outage open to claims and verdicts, however long it lasts.
 	countsJoinedEpochsOnce bool
 	// deductsByCase gives each verdict of an epoch its own deduction, where rules 2 name only the last.
@@ -138,19 +132,18 @@ func getRuleSet(version uint32) *ruleSet {
 			maxStakedRelayCount: MaxStakedRelayCount,
 			maxEventBytes:       maxEventBytes,
 
-			excludesUnobservedTime: true,
-			carriesRounding:        true,
-			reclaimsDuringNotice:   true,
-			releasesClosedStreams:  true,
-			checksRecipients:       true,
-			allowsCorrections:      true,
-			foldsSponsorNames:      true,
-			keepsPreviousKeys:      true,
-			recordsReportTimes:     true,
-			omitsRejectionReasons:  true,
-			recordsMovements:       true,
-			needsMemberApprovals:   true,
-			defersRepeatFees:       true,
+			carriesRounding:       true,
+			reclaimsDuringNotice:  true,
+			releasesClosedStreams: true,
+			checksRecipients:      true,
+			allowsCorrections:     true,
+			foldsSponsorNames:     true,
+			keepsPreviousKeys:     true,
+			recordsReportTimes:    true,
+			omitsRejectionReasons: true,
+			recordsMovements:      true,
+			needsMemberApprovals:  true,
+			defersRepeatFees:      true,
 		}
 	case 3:
 		rules := getRuleSet(2)
@@ -167,8 +160,6 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.excusesOverload = true
 		rules.listsUnpaidRelays = true
 		rules.pricesServiceByEpoch = true
-		rules.decidesSilenceOnContact = true
-		rules.datesPresenceReports = true
 		rules.countsJoinedEpochsOnce = true
 		rules.deductsByCase = true
 		rules.correctsGenesisTime = true
@@ -259,7 +250,7 @@ func (s *State) activateScheduledRules() {
 
 func (s *State) activateNextRules() {
 	s.rules = getRuleSet(s.rules.version + 1)
-	s.header.RulesVersion = s.rules.version
+	s.header.RulesVersion, s.pay = s.rules.version, s.newPayRules()
 	s.rules.activate(s)
 }
 

@@ -84,7 +84,7 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 	}
 	_, lastEpoch := s.getJoinedEpochs(batch.Epoch)
 	remembersBatch := func(r *relay) bool {
-		return slices.Contains(r.findSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
+		return slices.Contains(r.FindSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
 	}
 	if slices.ContainsFunc(batch.Claims, func(claim *apiv1.WithholdingClaim) bool { return remembersBatch(lookUp(s.relays, claim.RelayId)) }) ||
 		s.rules.ignoresReusedBatchIDs && slices.ContainsFunc(s.relays, remembersBatch) {
@@ -94,7 +94,7 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 	isSettled, isRemembered := lastEpoch < s.header.Epoch, false
 	for _, claim := range batch.Claims {
 		r := lookUp(s.relays, claim.RelayId)
-		pay := r.findSponsorPay(lastEpoch, owner.Id)
+		pay := r.FindSponsorPay(lastEpoch, owner.Id)
 		if pay == nil && !isSettled && (courtLedger{s}).ServesSponsor(r.getID(), protocol.SponsorID(owner.Id)) {
 			pay = s.ensureSponsorPay(r, owner.Id)
 		}
@@ -105,7 +105,7 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 			pay.BatchIds, isRemembered = append(pay.BatchIds, batch.BatchId), true
 		}
 		if addClaim(pay, batch, claim); isSettled {
-			deductions = append(deductions, s.deductClaims(r, r.findEpochPay(lastEpoch), pay, batch.Cause)...)
+			deductions = append(deductions, s.deductClaims(r, r.FindEpochPay(lastEpoch), pay, batch.Cause)...)
 		}
 	}
 	s.emitDeductions(deductions...)

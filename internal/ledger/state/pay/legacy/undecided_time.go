@@ -1,4 +1,4 @@
-package state
+package legacy
 
 import (
 	"math"
@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // An assignment, a change of status, a settlement and a ledger outage each advance a relay's pay clock. Under rules 3 none
@@ -13,8 +14,8 @@ import (
 // the end of the silence decides all of it by one rule.
 
 // deferUnconfirmedTime advances the clock of a serving relay over the time before timeMs that a keepalive can still decide.
-func (s *State) deferUnconfirmedTime(r *relay, timeMs int64) {
-	if timeMs <= r.ClockAtMs || !r.isServing() && len(r.Undecided) == 0 {
+func (s *Rules) deferUnconfirmedTime(r *relay, timeMs int64) {
+	if timeMs <= r.ClockAtMs || !r.IsServing() && len(r.Undecided) == 0 {
 		return
 	}
 	if r.Record.Absent {
@@ -24,21 +25,21 @@ func (s *State) deferUnconfirmedTime(r *relay, timeMs int64) {
 	if s.hasMissedGrace(r) && s.advanceForfeitedClock(r, timeMs) {
 		return
 	}
-	if r.isPaid() {
-		r.advanceClock(min(timeMs, s.getMissedKeepaliveMs(r)))
+	if isPaid(r) {
+		advanceClock(r, min(timeMs, s.getMissedKeepaliveMs(r)))
 	}
-	if !r.isServing() || timeMs == r.ClockAtMs {
+	if !r.IsServing() || timeMs == r.ClockAtMs {
 		return
 	}
 	s.addUndecidedTime(r, timeMs)
 }
 
 // addUndecidedTime advances the relay's clock to timeMs without deciding that time.
-func (s *State) addUndecidedTime(r *relay, timeMs int64) {
+func (s *Rules) addUndecidedTime(r *relay, timeMs int64) {
 	undecided := &statepb.UndecidedTime{Period: &apiv1.Period{StartMs: r.ClockAtMs, EndMs: timeMs}, Epoch: s.header.Epoch}
-	for _, assigned := range r.assignments {
+	for served := range s.ledger.IteratePositions(r) {
 		undecided.Streams = append(undecided.Streams,
-			&statepb.StreamPrice{StreamId: uint32(assigned.streamID), Price: lookUp(s.streams, assigned.streamID).getPrice()})
+			&statepb.StreamPrice{StreamId: served.Record.Id, Price: served.GetPrice()})
 	}
 	if last := len(r.Undecided) - 1; last >= 0 && isContinuedBy(r.Undecided[last], undecided) {
 		undecided.Period.StartMs, r.Undecided = r.Undecided[last].Period.StartMs, r.Undecided[:last]
@@ -54,7 +55,7 @@ func isContinuedBy(earlier, later *statepb.UndecidedTime) bool {
 // advanceForfeitedClock accounts a silence beyond the grace up to timeMs. A whole grace in which the ledger heard from no
 // relay is unpaid, but nobody's absence. The result is false while it is open whether the ledger is in such a period,
 // or whether the relay has returned during an interruption.
-func (s *State) advanceForfeitedClock(r *relay, timeMs int64) (isDecided bool) {
+func (s *Rules) advanceForfeitedClock(r *relay, timeMs int64) (isDecided bool) {
 	absenceEndMs, contactMs := timeMs, s.header.LastContactAtMs
 	if s.hasGracePassed(contactMs, s.header.LastContactRound) {
 		absenceEndMs = contactMs
@@ -62,64 +63,64 @@ func (s *State) advanceForfeitedClock(r *relay, timeMs int64) (isDecided bool) {
 		return false
 	}
 	s.forfeitSilence(r, absenceEndMs)
-	if r.advanceClock(absenceEndMs); r.isServing() && r.ClockAtMs < timeMs {
+	if advanceClock(r, absenceEndMs); r.IsServing() && r.ClockAtMs < timeMs {
 		s.skipClock(r)
 	}
 	return true
 }
 
 // excuseDueKeepalives follows a delay of the ledger up to nowMs, which may have lost each keepalive that was not yet missed.
-func (s *State) excuseDueKeepalives(nowMs int64) {
-	if !s.rules.decidesSilenceOnContact {
+func (s *Rules) excuseDueKeepalives(nowMs int64) {
+	if s.version < 3 {
 		return
 	}
 	s.addRecentInterruption()
-	for _, r := range s.relays {
-		if r.presence != nil && (s.header.TimeMs <= s.getUnpaidStartMs(r) || s.header.TimeMs <= r.ExcusedUntilMs && !s.hasMissedGrace(r)) {
+	for r := range s.ledger.IterateRelays() {
+		if isPresent(r) && (s.header.TimeMs <= s.getUnpaidStartMs(r) || s.header.TimeMs <= r.ExcusedUntilMs && !s.hasMissedGrace(r)) {
 			r.ExcusedUntilMs = s.getKeepaliveDeadlineMs(nowMs)
 		}
 	}
 }
 
 // getUnpaidStartMs returns the time from which the relay's silence is unpaid if it outlasts the grace.
-func (s *State) getUnpaidStartMs(r *relay) int64 {
+func (s *Rules) getUnpaidStartMs(r *relay) int64 {
 	return max(s.getMissedKeepaliveMs(r), min(r.ExcusedUntilMs, s.getPaidSilenceEndMs(r)))
 }
 
 // forfeitSilence stops the pay of a present relay whose silence has outlasted the grace.
-func (s *State) forfeitSilence(r *relay, absenceEndMs int64) {
+func (s *Rules) forfeitSilence(r *relay, absenceEndMs int64) {
 	endMs := min(s.getUnpaidStartMs(r), s.header.TimeMs)
 	r.AwaitsContact = false
 	s.deferExcusedTime(r, max(endMs, min(r.ExcusedUntilMs, absenceEndMs)))
 	s.decideUndecidedTime(r, endMs, absenceEndMs)
-	r.advanceClock(endMs)
+	advanceClock(r, endMs)
 	r.AwaitsContact = true
 }
 
 // decideTimeAfterStatusChange decides the time of a relay that a verdict has found down, or that sends no more keepalives.
-func (s *State) decideTimeAfterStatusChange(r *relay) {
+func (s *Rules) decideTimeAfterStatusChange(r *relay) {
 	switch status, nowMs := r.Record.Status, s.header.TimeMs; {
 	case len(r.Undecided) == 0:
-	case status == statusSuspended, status == statusEjected, r.Record.Absent && !r.isTracked():
+	case status == apiv1.RelayStatus_RELAY_STATUS_SUSPENDED, status == apiv1.RelayStatus_RELAY_STATUS_EJECTED, r.Record.Absent && !r.IsTracked():
 		s.decideUndecidedTime(r, 0, nowMs)
-	case !r.isTracked():
+	case !r.IsTracked():
 		s.decideSilence(r, s.getCurrentDate())
 	}
 }
 
 // decideUndecidedTime pays the relay's undecided time up to paidEndMs. The rest is its unpaid time up to absenceEndMs, and
 // after that nobody's absence.
-func (s *State) decideUndecidedTime(r *relay, paidEndMs, absenceEndMs int64) {
+func (s *Rules) decideUndecidedTime(r *relay, paidEndMs, absenceEndMs int64) {
 	s.forfeitUndecidedTime(r, s.creditTimeWithin(r, r.Undecided, 0, paidEndMs), absenceEndMs)
 	r.Undecided = nil
 }
 
 // forfeitUndecidedTime accounts times as the relay's unpaid time up to absenceEndMs, and after that as nobody's absence.
-func (s *State) forfeitUndecidedTime(r *relay, times []*statepb.UndecidedTime, absenceEndMs int64) {
+func (s *Rules) forfeitUndecidedTime(r *relay, times []*statepb.UndecidedTime, absenceEndMs int64) {
 	s.keepReclaimableTime(r, times, absenceEndMs)
 	for _, undecided := range times {
 		period := undecided.Period
-		r.addUnpaidPeriod(period.StartMs, period.EndMs)
+		r.AddUnpaidPeriod(period.StartMs, period.EndMs)
 		absentMs := max(0, min(absenceEndMs, period.EndMs)-period.StartMs)
 		if undecided.Epoch < s.header.Epoch {
 			r.CarriedUnpaidMs += absentMs
@@ -127,7 +128,7 @@ func (s *State) forfeitUndecidedTime(r *relay, times []*statepb.UndecidedTime, a
 		}
 		r.UnpaidMs += absentMs
 		if skippedMs := period.EndMs - period.StartMs - absentMs; skippedMs > 0 {
-			s.ensureEpochPay(r).UnpaidMs += skippedMs
+			s.ledger.EnsureEpochPay(r).UnpaidMs += skippedMs
 		}
 	}
 }
@@ -150,7 +151,7 @@ func splitUndecidedTime(times []*statepb.UndecidedTime, startMs, endMs int64) (i
 }
 
 // creditTimeWithin pays the parts of times from startMs up to endMs, and returns the other parts.
-func (s *State) creditTimeWithin(r *relay, times []*statepb.UndecidedTime, startMs, endMs int64) []*statepb.UndecidedTime {
+func (s *Rules) creditTimeWithin(r *relay, times []*statepb.UndecidedTime, startMs, endMs int64) []*statepb.UndecidedTime {
 	paid, remaining := splitUndecidedTime(times, startMs, endMs)
 	for _, undecided := range paid {
 		s.creditUndecidedTime(r, undecided)
@@ -159,40 +160,40 @@ func (s *State) creditTimeWithin(r *relay, times []*statepb.UndecidedTime, start
 }
 
 // creditUndecidedTime pays undecided. Pay for a settled epoch joins that epoch's EpochPay, as a late report's does.
-func (s *State) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime) {
+func (s *Rules) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime) {
 	paidMs := undecided.Period.EndMs - undecided.Period.StartMs
 	isCarried := undecided.Epoch < s.header.Epoch
-	_, lastEpoch := s.getJoinedEpochs(undecided.Epoch)
+	_, lastEpoch := s.ledger.GetJoinedEpochs(undecided.Epoch)
 	for _, held := range undecided.Streams {
-		served := lookUp(s.streams, held.StreamId)
+		served := s.ledger.GetStream(held.StreamId)
 		if lastEpoch < s.header.Epoch {
 			held.Price.ServiceEpoch = lastEpoch
 		}
-		served.addEndedPeriod(r.Record.Id, paidMs, held.Price)
+		served.AddEndedPeriod(r.Record.Id, paidMs, held.Price)
 		if isCarried {
 			served.CarriedServiceMs += paidMs
 		}
 	}
 	if !isCarried {
 		r.PaidMs += paidMs
-		for _, assigned := range r.assignments { // The ended periods already hold that time.
-			lookUp(s.streams, assigned.streamID).PeriodStarts[assigned.position] += paidMs
+		for served, position := range s.ledger.IteratePositions(r) { // The ended periods already hold that time.
+			served.PeriodStarts[position] += paidMs
 		}
-	} else if earned := r.findEpochPay(lastEpoch); earned != nil {
+	} else if earned := r.FindEpochPay(lastEpoch); earned != nil {
 		earned.PaidMs, earned.UnpaidMs = earned.PaidMs+paidMs, earned.UnpaidMs-paidMs
 	}
 }
 
 // carryUndecidedTime runs at the end of an epoch. Until the time is paid, it offsets claims as unpaid time does.
-func (s *State) carryUndecidedTime(r *relay) {
+func (s *Rules) carryUndecidedTime(r *relay) {
 	r.ExcusedTime = s.creditTimeWithin(r, r.ExcusedTime, 0, s.getUnpaidStartMs(r))
-	if undecidedMs := s.sumUndecidedMs(r); undecidedMs > 0 {
-		s.ensureEpochPay(r).UnpaidMs += undecidedMs
+	if undecidedMs := s.SumUndecidedMs(r); undecidedMs > 0 {
+		s.ledger.EnsureEpochPay(r).UnpaidMs += undecidedMs
 	}
 }
 
-// sumUndecidedMs returns the relay's undecided time in the current epoch.
-func (s *State) sumUndecidedMs(r *relay) (undecidedMs int64) {
+// SumUndecidedMs returns the relay's undecided time in the current epoch.
+func (s *Rules) SumUndecidedMs(r *relay) (undecidedMs int64) {
 	for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 		if undecided.Epoch == s.header.Epoch {
 			undecidedMs += undecided.Period.EndMs - undecided.Period.StartMs
@@ -202,12 +203,12 @@ func (s *State) sumUndecidedMs(r *relay) (undecidedMs int64) {
 }
 
 // sumUndecidedPay returns, by stream ID, the most that each deposit may still have to pay for undecided or reclaimable time.
-func (s *State) sumUndecidedPay() map[uint32]uint64 {
+func (s *Rules) sumUndecidedPay() map[uint32]uint64 {
 	amounts := map[uint32]uint64{}
-	for _, r := range s.relays {
+	for r := range s.ledger.IterateRelays() {
 		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided, r.ReclaimableTime) {
 			for _, held := range undecided.Streams {
-				amounts[held.StreamId] = addSaturating(amounts[held.StreamId], s.computeMaxPay(held.Price, undecided.Period.EndMs-undecided.Period.StartMs))
+				amounts[held.StreamId] = protocol.AddSaturating(amounts[held.StreamId], s.ledger.ComputeMaxPay(held.Price, undecided.Period.EndMs-undecided.Period.StartMs))
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package state
+package legacy
 
 import (
 	"math"
@@ -11,7 +11,7 @@ import (
 // An interruption of the ledger loses keepalives, so their arrival cannot date a stop or a return next to one. Under rules 3
 // that time stays undecided until the relay reports when it was down. The report gains no pay for any other time.
 
-func (s *State) addRecentInterruption() {
+func (s *Rules) addRecentInterruption() {
 	if recent := s.header.RecentInterruptions; len(recent) == 0 || recent[len(recent)-1].StartMs != s.header.TimeMs {
 		s.header.RecentInterruptions = append(s.header.RecentInterruptions, &statepb.Interruption{StartMs: s.header.TimeMs, Round: s.header.SealedRound})
 	}
@@ -19,9 +19,9 @@ func (s *State) addRecentInterruption() {
 
 // expireInterruptions allows one interval for a keepalive and one for its report. It counts rounds, which leaves out
 // the delay of further interruptions.
-func (s *State) expireInterruptions() {
+func (s *Rules) expireInterruptions() {
 	isExpired := func(interruption *statepb.Interruption) bool {
-		return s.header.SealedRound-interruption.Round > s.countRounds(2*s.getPresenceIntervalMs())
+		return s.header.SealedRound-interruption.Round > s.ledger.CountRounds(2*s.intervalMs)
 	}
 	if slices.ContainsFunc(s.header.RecentInterruptions, isExpired) {
 		s.recordInterruptedPeriod()
@@ -30,7 +30,7 @@ func (s *State) expireInterruptions() {
 }
 
 // getInterruptionStartMs returns the start of the oldest recent interruption, or math.MaxInt64 if there is none.
-func (s *State) getInterruptionStartMs() int64 {
+func (s *Rules) getInterruptionStartMs() int64 {
 	if len(s.header.RecentInterruptions) == 0 {
 		return math.MaxInt64
 	}
@@ -38,19 +38,19 @@ func (s *State) getInterruptionStartMs() int64 {
 }
 
 // getEarliestReturnMs returns the time from which a return during a recent interruption can be paid.
-func (s *State) getEarliestReturnMs() int64 {
-	return s.getInterruptionStartMs() - s.getPresenceIntervalMs()
+func (s *Rules) getEarliestReturnMs() int64 {
+	return s.getInterruptionStartMs() - s.intervalMs
 }
 
 // addReportedDowntime returns the date of one relay's keepalive in a report. report may be nil.
-func (s *State) addReportedDowntime(r *relay, date contactDate, report *apiv1.ReportedDowntime) contactDate {
+func (s *Rules) addReportedDowntime(r *relay, date contactDate, report *apiv1.ReportedDowntime) contactDate {
 	reported := report.GetPeriod()
-	if reported == nil || !s.rules.datesPresenceReports {
+	if reported == nil || s.version < 3 {
 		return date
 	}
 	for _, stop := range listReportedStops(report) {
 		// A start before the last recorded keepalive comes from an outdated disk, or was reported already. It counts as unknown.
-		if stop.StartMs < r.HeardAtMs-2*s.getPresenceIntervalMs() {
+		if stop.StartMs < r.HeardAtMs-2*s.intervalMs {
 			stop.StartMs, date.stops = stop.EndMs, nil
 		}
 		date.stops = append(date.stops, stop)
@@ -90,10 +90,10 @@ func listUptimesBefore(stops []*apiv1.Period) (uptimes []*apiv1.Period) {
 
 // limitEarlierUptimes returns the parts of reported from the earliest time to which a report with date can move a return.
 // As at every return, each starts one interval early, for the error of its date.
-func (s *State) limitEarlierUptimes(date contactDate, reported []*apiv1.Period) (uptimes []*apiv1.Period) {
+func (s *Rules) limitEarlierUptimes(date contactDate, reported []*apiv1.Period) (uptimes []*apiv1.Period) {
 	earliestMs := min(date.minTimeMs, s.getInterruptionStartMs())
 	for _, uptime := range reported {
-		if startMs := max(uptime.GetStartMs(), earliestMs) - s.getPresenceIntervalMs(); startMs < uptime.GetEndMs() {
+		if startMs := max(uptime.GetStartMs(), earliestMs) - s.intervalMs; startMs < uptime.GetEndMs() {
 			uptimes = append(uptimes, &apiv1.Period{StartMs: startMs, EndMs: uptime.GetEndMs()})
 		}
 	}
@@ -102,8 +102,8 @@ func (s *State) limitEarlierUptimes(date contactDate, reported []*apiv1.Period) 
 
 // creditEarlierUptimes pays uptimes up to the ledger's time. The relay's PendingReturn pays the rest.
 // decideSilence pays them if the relay's silence is within the grace.
-func (s *State) creditEarlierUptimes(r *relay, uptimes []*apiv1.Period) {
-	if s.header.Epoch == 0 || !r.isServing() || !r.Record.Absent && !s.hasMissedGrace(r) {
+func (s *Rules) creditEarlierUptimes(r *relay, uptimes []*apiv1.Period) {
+	if s.header.Epoch == 0 || !r.IsServing() || !r.Record.Absent && !s.hasMissedGrace(r) {
 		return
 	}
 	for _, uptime := range uptimes {
@@ -113,38 +113,38 @@ func (s *State) creditEarlierUptimes(r *relay, uptimes []*apiv1.Period) {
 }
 
 // deferTimeSince leaves a serving relay's time from startMs up to the ledger's time undecided.
-func (s *State) deferTimeSince(r *relay, startMs int64) {
+func (s *Rules) deferTimeSince(r *relay, startMs int64) {
 	if s.advanceConfirmedClock(r, min(startMs, s.header.TimeMs)); r.ClockAtMs < s.header.TimeMs {
 		s.addUndecidedTime(r, s.header.TimeMs)
 	}
 }
 
 // deferAbsentTime leaves the time before timeMs undecided in which an absent relay may have returned without a report.
-func (s *State) deferAbsentTime(r *relay, timeMs int64) {
-	if startMs := s.getEarliestReturnMs(); r.isServing() && startMs < timeMs {
-		r.advanceClock(startMs)
+func (s *Rules) deferAbsentTime(r *relay, timeMs int64) {
+	if startMs := s.getEarliestReturnMs(); r.IsServing() && startMs < timeMs {
+		advanceClock(r, startMs)
 		s.addUndecidedTime(r, timeMs)
 	}
 }
 
 // deferExcusedTime moves a silence from the missed keepalive up to endMs to r.ExcusedTime.
-func (s *State) deferExcusedTime(r *relay, endMs int64) {
+func (s *Rules) deferExcusedTime(r *relay, endMs int64) {
 	startMs := s.getMissedKeepaliveMs(r)
 	if s.header.Epoch == 0 || endMs <= startMs {
 		return
 	}
-	if r.advanceClock(startMs); r.isServing() && r.ClockAtMs < endMs {
+	if advanceClock(r, startMs); r.IsServing() && r.ClockAtMs < endMs {
 		s.addUndecidedTime(r, endMs)
 	}
 	excused, remaining := splitUndecidedTime(r.Undecided, startMs, endMs)
 	for _, undecided := range excused { // Otherwise a verdict could deduct time that later turns out unpaid.
-		r.addUnpaidPeriod(undecided.Period.StartMs, undecided.Period.EndMs)
+		r.AddUnpaidPeriod(undecided.Period.StartMs, undecided.Period.EndMs)
 	}
 	r.ExcusedTime, r.Undecided = append(r.ExcusedTime, excused...), remaining
 }
 
 // decideExcusedTime runs at a relay's return, and pays r.ExcusedTime outside its downtime.
-func (s *State) decideExcusedTime(r *relay, date contactDate) {
+func (s *Rules) decideExcusedTime(r *relay, date contactDate) {
 	stops := date.stops
 	if stops == nil {
 		stops = []*apiv1.Period{{StartMs: s.getUnpaidStartMs(r), EndMs: date.minTimeMs}}
@@ -154,22 +154,22 @@ func (s *State) decideExcusedTime(r *relay, date contactDate) {
 }
 
 // decideByDowntime pays times outside stops. As at every return, the last interval of each is paid too, for the error of its date.
-func (s *State) decideByDowntime(r *relay, times []*statepb.UndecidedTime, stops []*apiv1.Period) {
+func (s *Rules) decideByDowntime(r *relay, times []*statepb.UndecidedTime, stops []*apiv1.Period) {
 	var returnedAtMs int64
 	for _, stop := range stops {
 		times = s.creditTimeWithin(r, times, returnedAtMs, stop.StartMs)
-		returnedAtMs = stop.EndMs - s.getPresenceIntervalMs()
+		returnedAtMs = stop.EndMs - s.intervalMs
 	}
 	s.forfeitUndecidedTime(r, s.creditTimeWithin(r, times, returnedAtMs, s.header.TimeMs), s.header.TimeMs)
 }
 
 // listStopsBeyondGrace returns those of date.stops that no keepalive could have kept within the grace.
-func (s *State) listStopsBeyondGrace(date contactDate) []*apiv1.Period {
-	return slices.DeleteFunc(slices.Clone(date.stops), func(stop *apiv1.Period) bool { return stop.EndMs-stop.StartMs <= s.getGraceMs() })
+func (s *Rules) listStopsBeyondGrace(date contactDate) []*apiv1.Period {
+	return slices.DeleteFunc(slices.Clone(date.stops), func(stop *apiv1.Period) bool { return stop.EndMs-stop.StartMs <= s.graceMs })
 }
 
 // forfeitReportedDowntime ends a silence that only an interruption kept within the grace, which each of stops exceeds.
-func (s *State) forfeitReportedDowntime(r *relay, date contactDate, stops []*apiv1.Period) {
+func (s *Rules) forfeitReportedDowntime(r *relay, date contactDate, stops []*apiv1.Period) {
 	s.advanceConfirmedClock(r, s.header.TimeMs)
 	s.decideByDowntime(r, r.Undecided, stops)
 	last := stops[len(stops)-1]
@@ -181,13 +181,13 @@ func (s *State) forfeitReportedDowntime(r *relay, date contactDate, stops []*api
 
 // expireInterruptedTime runs at an epoch's end. It decides the absent time that no return can reach any more. Excused time
 // waits as long as claims can reach its pay. Like unobserved time without a report, it is then unpaid, but nobody's absence.
-func (s *State) expireInterruptedTime() {
-	for _, r := range s.relays {
+func (s *Rules) expireInterruptedTime() {
+	for r := range s.ledger.IterateRelays() {
 		if r.Record.Absent {
 			expired, remaining := splitUndecidedTime(r.Undecided, 0, s.getEarliestReturnMs())
 			s.forfeitUndecidedTime(r, expired, s.header.TimeMs)
 			r.Undecided = remaining
 		}
-		r.ExcusedTime = slices.DeleteFunc(r.ExcusedTime, func(excused *statepb.UndecidedTime) bool { return s.isPayFinal(excused.Epoch) })
+		r.ExcusedTime = slices.DeleteFunc(r.ExcusedTime, func(excused *statepb.UndecidedTime) bool { return s.ledger.IsPayFinal(excused.Epoch) })
 	}
 }

@@ -1,4 +1,4 @@
-package state
+package legacy
 
 import (
 	"math"
@@ -12,21 +12,21 @@ import (
 // rules 3 list that time as unpaid without a wait. It stays reclaimable for as long as claims can reach its pay.
 
 // recordInterruptedPeriod precedes the expiry of the oldest recent interruption. It records each silent relay's positions in that time.
-func (s *State) recordInterruptedPeriod() {
+func (s *Rules) recordInterruptedPeriod() {
 	if s.header.Epoch == 0 {
 		return
 	}
 	startMs, nowMs := s.getEarliestReturnMs(), s.header.TimeMs
 	s.header.InterruptedPeriods = s.listInterruptedPeriods()
-	for _, r := range s.relays {
-		if missedAtMs := s.getMissedKeepaliveMs(r); r.isServing() && missedAtMs < nowMs {
+	for r := range s.ledger.IterateRelays() {
+		if missedAtMs := s.getMissedKeepaliveMs(r); r.IsServing() && missedAtMs < nowMs {
 			s.deferTimeSince(r, max(startMs, missedAtMs))
 		}
 	}
 }
 
 // listInterruptedPeriods returns disjoint periods in ascending order, that of the recent interruptions included.
-func (s *State) listInterruptedPeriods() []*apiv1.Period {
+func (s *Rules) listInterruptedPeriods() []*apiv1.Period {
 	periods, recent := s.header.InterruptedPeriods, &apiv1.Period{StartMs: s.getEarliestReturnMs(), EndMs: s.header.TimeMs}
 	if len(s.header.RecentInterruptions) == 0 {
 		return periods
@@ -38,7 +38,7 @@ func (s *State) listInterruptedPeriods() []*apiv1.Period {
 }
 
 // keepReclaimableTime takes forfeited, which is the relay's unpaid time up to absenceEndMs.
-func (s *State) keepReclaimableTime(r *relay, forfeited []*statepb.UndecidedTime, absenceEndMs int64) {
+func (s *Rules) keepReclaimableTime(r *relay, forfeited []*statepb.UndecidedTime, absenceEndMs int64) {
 	if len(forfeited) == 0 {
 		return
 	}
@@ -50,12 +50,12 @@ func (s *State) keepReclaimableTime(r *relay, forfeited []*statepb.UndecidedTime
 
 // reclaimUptimes follows the decision of the relay's silence. A running relay is heard outside the interrupted periods unless
 // it is cut off, so an uptime counts only within the periods in which it began and ended.
-func (s *State) reclaimUptimes(r *relay, stops []*apiv1.Period) {
+func (s *Rules) reclaimUptimes(r *relay, stops []*apiv1.Period) {
 	if len(r.ReclaimableTime) > 0 && len(stops) > 0 {
 		for _, uptime := range append(listUptimesBefore(stops), &apiv1.Period{StartMs: stops[len(stops)-1].EndMs, EndMs: math.MaxInt64}) {
 			for _, period := range s.listInterruptedPeriods() {
 				if containsTime(period, uptime.StartMs) || containsTime(period, uptime.EndMs) {
-					s.reclaimTimeWithin(r, max(uptime.StartMs-s.getPresenceIntervalMs(), period.StartMs), min(uptime.EndMs, period.EndMs))
+					s.reclaimTimeWithin(r, max(uptime.StartMs-s.intervalMs, period.StartMs), min(uptime.EndMs, period.EndMs))
 				}
 			}
 		}
@@ -68,7 +68,7 @@ func containsTime(period *apiv1.Period, timeMs int64) bool {
 }
 
 // reclaimTimeWithin pays the parts of r.ReclaimableTime from startMs up to endMs, and subtracts them from the unpaid time.
-func (s *State) reclaimTimeWithin(r *relay, startMs, endMs int64) {
+func (s *Rules) reclaimTimeWithin(r *relay, startMs, endMs int64) {
 	var reclaimed []*statepb.UndecidedTime
 	reclaimed, r.ReclaimableTime = splitUndecidedTime(r.ReclaimableTime, startMs, endMs)
 	for _, paid := range reclaimed {
@@ -82,19 +82,13 @@ func (s *State) reclaimTimeWithin(r *relay, startMs, endMs int64) {
 }
 
 // expireReclaimableTime runs at an epoch's end.
-func (s *State) expireReclaimableTime() {
-	for _, r := range s.relays {
+func (s *Rules) expireReclaimableTime() {
+	for r := range s.ledger.IterateRelays() {
 		r.ReclaimableTime = slices.DeleteFunc(r.ReclaimableTime, func(unpaid *statepb.UndecidedTime) bool {
-			return !r.isTracked() || s.isPayFinal(unpaid.Epoch)
+			return !r.IsTracked() || s.ledger.IsPayFinal(unpaid.Epoch)
 		})
 	}
 	s.header.InterruptedPeriods = slices.DeleteFunc(s.header.InterruptedPeriods, func(period *apiv1.Period) bool {
-		return s.isPayFinal(uint64((period.EndMs-s.header.LaunchTimeMs)/s.parameters.EpochMs) + 1)
+		return s.ledger.IsPayFinal(uint64((period.EndMs-s.header.LaunchTimeMs)/s.parameters.EpochMs) + 1)
 	})
-}
-
-// isPayFinal reports whether no claim or verdict can reach the pay for epoch after the current epoch.
-func (s *State) isPayFinal(epoch uint64) bool {
-	_, lastEpoch := s.getJoinedEpochs(epoch)
-	return !s.isDeductible(lastEpoch)
 }

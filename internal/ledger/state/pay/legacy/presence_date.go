@@ -1,4 +1,4 @@
-package state
+package legacy
 
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -21,14 +21,14 @@ type contactDate struct {
 	earlierUptimes []*apiv1.Period
 }
 
-func (s *State) getCurrentDate() contactDate {
+func (s *Rules) getCurrentDate() contactDate {
 	return contactDate{heardAtMs: s.header.TimeMs, round: s.header.SealedRound, minTimeMs: s.header.TimeMs}
 }
 
 // convertReportDate returns the date of the last seal for a nil reported.
-func (s *State) convertReportDate(reported *apiv1.ReportDate) contactDate {
+func (s *Rules) convertReportDate(reported *apiv1.ReportDate) contactDate {
 	date := s.getCurrentDate()
-	if reported == nil || !s.rules.datesPresenceReports {
+	if reported == nil || s.version < 3 {
 		return date
 	}
 	date.heardAtMs = min(max(reported.MaxTimeMs, 0), s.header.TimeMs)
@@ -39,14 +39,14 @@ func (s *State) convertReportDate(reported *apiv1.ReportDate) contactDate {
 }
 
 // confirmUndecidedTime pays the relay's undecided time up to endMs. The rest stays undecided.
-func (s *State) confirmUndecidedTime(r *relay, endMs int64) {
+func (s *Rules) confirmUndecidedTime(r *relay, endMs int64) {
 	r.Undecided = s.creditTimeWithin(r, r.Undecided, 0, endMs)
 }
 
 // scheduleReturn returns the end of an absent relay's unpaid time, limited to the ledger's time. The next seal accounts the rest.
 // A keepalive arrives at most one interval before its report.
-func (s *State) scheduleReturn(r *relay, date contactDate) (endMs int64) {
-	endMs = date.minTimeMs - s.getPresenceIntervalMs()
+func (s *Rules) scheduleReturn(r *relay, date contactDate) (endMs int64) {
+	endMs = date.minTimeMs - s.intervalMs
 	if endMs > s.header.TimeMs {
 		s.header.PendingReturns = append(s.header.PendingReturns, &statepb.PendingReturn{RelayId: r.Record.Id, TimeMs: endMs, EarlierUptimes: date.earlierUptimes})
 	}
@@ -54,35 +54,35 @@ func (s *State) scheduleReturn(r *relay, date contactDate) (endMs int64) {
 }
 
 // limitPendingReturns corrects each report's date that is after sealTimeMs, the time of the seal that follows the report.
-func (s *State) limitPendingReturns(sealTimeMs int64) {
+func (s *Rules) limitPendingReturns(sealTimeMs int64) {
 	for _, pending := range s.header.PendingReturns {
-		pending.TimeMs = min(pending.TimeMs, sealTimeMs-s.getPresenceIntervalMs())
+		pending.TimeMs = min(pending.TimeMs, sealTimeMs-s.intervalMs)
 	}
 }
 
 // advanceReturningClocks accounts the observed time before each pending return as unpaid.
-func (s *State) advanceReturningClocks() {
+func (s *Rules) advanceReturningClocks() {
 	for _, pending := range s.header.PendingReturns {
-		if r := lookUp(s.relays, pending.RelayId); r != nil {
+		if r := s.ledger.GetRelay(pending.RelayId); r != nil {
 			endMs := min(pending.TimeMs, s.header.TimeMs)
 			for _, uptime := range pending.EarlierUptimes {
-				r.advanceUnpaidClock(min(uptime.StartMs, endMs))
-				r.advanceClock(min(uptime.EndMs, endMs))
+				advanceUnpaidClock(r, min(uptime.StartMs, endMs))
+				advanceClock(r, min(uptime.EndMs, endMs))
 			}
-			r.advanceUnpaidClock(endMs)
+			advanceUnpaidClock(r, endMs)
 		}
 	}
 }
 
-func (r *relay) advanceUnpaidClock(timeMs int64) {
+func advanceUnpaidClock(r *relay, timeMs int64) {
 	awaitedContact := r.AwaitsContact
 	r.AwaitsContact = true
-	r.advanceClock(timeMs)
+	advanceClock(r, timeMs)
 	r.AwaitsContact = awaitedContact
 }
 
 // decideAbsentTime pays an absent relay's undecided time from returnedAtMs on. The rest is its unpaid time.
-func (s *State) decideAbsentTime(r *relay, returnedAtMs int64) {
+func (s *Rules) decideAbsentTime(r *relay, returnedAtMs int64) {
 	r.Undecided = s.creditTimeWithin(r, r.Undecided, returnedAtMs, s.header.TimeMs)
 	s.decideUndecidedTime(r, 0, s.header.TimeMs)
 }
