@@ -211,6 +211,7 @@ type Event struct {
 	//	*Event_MoneyMoved
 	//	*Event_RulesActivated
 	//	*Event_Court
+	//	*Event_RecordsRemoved
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,6 +342,15 @@ func (x *Event) GetCourt() *CourtEvent {
 	return nil
 }
 
+func (x *Event) GetRecordsRemoved() *RecordsRemoved {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_RecordsRemoved); ok {
+			return x.RecordsRemoved
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -383,6 +393,10 @@ type Event_Court struct {
 	Court *CourtEvent `protobuf:"bytes,10,opt,name=court,proto3,oneof"`
 }
 
+type Event_RecordsRemoved struct {
+	RecordsRemoved *RecordsRemoved `protobuf:"bytes,100,opt,name=records_removed,json=recordsRemoved,proto3,oneof"`
+}
+
 func (*Event_CaseOpened) isEvent_Kind() {}
 
 func (*Event_PanelDrawn) isEvent_Kind() {}
@@ -401,6 +415,70 @@ func (*Event_RulesActivated) isEvent_Kind() {}
 
 func (*Event_Court) isEvent_Kind() {}
 
+func (*Event_RecordsRemoved) isEvent_Kind() {}
+
+// RecordsRemoved has the last records of the withdrawn relays and refunded streams that leave the live state. Rules 4.
+type RecordsRemoved struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each list ascends by ID.
+	Relays        []*Relay       `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	Streams       []*Stream      `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	LastRoutes    []*StreamRoute `protobuf:"bytes,3,rep,name=last_routes,json=lastRoutes,proto3" json:"last_routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordsRemoved) Reset() {
+	*x = RecordsRemoved{}
+	mi := &file_streamjury_v1_event_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordsRemoved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordsRemoved) ProtoMessage() {}
+
+func (x *RecordsRemoved) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_event_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordsRemoved.ProtoReflect.Descriptor instead.
+func (*RecordsRemoved) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecordsRemoved) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *RecordsRemoved) GetStreams() []*Stream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *RecordsRemoved) GetLastRoutes() []*StreamRoute {
+	if x != nil {
+		return x.LastRoutes
+	}
+	return nil
+}
+
 // RulesActivation marks the point in the history from which a rules version applies.
 type RulesActivation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +490,7 @@ type RulesActivation struct {
 
 func (x *RulesActivation) Reset() {
 	*x = RulesActivation{}
-	mi := &file_streamjury_v1_event_proto_msgTypes[1]
+	mi := &file_streamjury_v1_event_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +502,7 @@ func (x *RulesActivation) String() string {
 func (*RulesActivation) ProtoMessage() {}
 
 func (x *RulesActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_event_proto_msgTypes[1]
+	mi := &file_streamjury_v1_event_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +515,7 @@ func (x *RulesActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesActivation.ProtoReflect.Descriptor instead.
 func (*RulesActivation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RulesActivation) GetVersion() uint32 {
@@ -464,7 +542,7 @@ type Movements struct {
 
 func (x *Movements) Reset() {
 	*x = Movements{}
-	mi := &file_streamjury_v1_event_proto_msgTypes[2]
+	mi := &file_streamjury_v1_event_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +554,7 @@ func (x *Movements) String() string {
 func (*Movements) ProtoMessage() {}
 
 func (x *Movements) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_event_proto_msgTypes[2]
+	mi := &file_streamjury_v1_event_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +567,7 @@ func (x *Movements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Movements.ProtoReflect.Descriptor instead.
 func (*Movements) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Movements) GetMovements() []*Movement {
@@ -519,7 +597,7 @@ type Movement struct {
 
 func (x *Movement) Reset() {
 	*x = Movement{}
-	mi := &file_streamjury_v1_event_proto_msgTypes[3]
+	mi := &file_streamjury_v1_event_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +609,7 @@ func (x *Movement) String() string {
 func (*Movement) ProtoMessage() {}
 
 func (x *Movement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_event_proto_msgTypes[3]
+	mi := &file_streamjury_v1_event_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +622,7 @@ func (x *Movement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Movement.ProtoReflect.Descriptor instead.
 func (*Movement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Movement) GetKind() MovementKind {
@@ -612,7 +690,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_streamjury_v1_event_proto_msgTypes[4]
+	mi := &file_streamjury_v1_event_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +702,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_event_proto_msgTypes[4]
+	mi := &file_streamjury_v1_event_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +715,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Holding) GetKind() HoldingKind {
@@ -672,7 +750,7 @@ var File_streamjury_v1_event_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/event.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\"\xd4\x04\n" +
+	"\x19streamjury/v1/event.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\"\x9e\x05\n" +
 	"\x05Event\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x126\n" +
 	"\vcase_opened\x18\x02 \x01(\v2\x13.streamjury.v1.CaseH\x00R\n" +
@@ -688,8 +766,14 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"moneyMoved\x12I\n" +
 	"\x0frules_activated\x18\t \x01(\v2\x1e.streamjury.v1.RulesActivationH\x00R\x0erulesActivated\x121\n" +
 	"\x05court\x18\n" +
-	" \x01(\v2\x19.streamjury.v1.CourtEventH\x00R\x05courtB\x06\n" +
-	"\x04kind\"A\n" +
+	" \x01(\v2\x19.streamjury.v1.CourtEventH\x00R\x05court\x12H\n" +
+	"\x0frecords_removed\x18d \x01(\v2\x1d.streamjury.v1.RecordsRemovedH\x00R\x0erecordsRemovedB\x06\n" +
+	"\x04kind\"\xac\x01\n" +
+	"\x0eRecordsRemoved\x12,\n" +
+	"\x06relays\x18\x01 \x03(\v2\x14.streamjury.v1.RelayR\x06relays\x12/\n" +
+	"\astreams\x18\x02 \x03(\v2\x15.streamjury.v1.StreamR\astreams\x12;\n" +
+	"\vlast_routes\x18\x03 \x03(\v2\x1a.streamjury.v1.StreamRouteR\n" +
+	"lastRoutes\"A\n" +
 	"\x0fRulesActivation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"B\n" +
@@ -756,41 +840,48 @@ func file_streamjury_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_streamjury_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_streamjury_v1_event_proto_goTypes = []any{
 	(HoldingKind)(0),        // 0: streamjury.v1.HoldingKind
 	(MovementKind)(0),       // 1: streamjury.v1.MovementKind
 	(*Event)(nil),           // 2: streamjury.v1.Event
-	(*RulesActivation)(nil), // 3: streamjury.v1.RulesActivation
-	(*Movements)(nil),       // 4: streamjury.v1.Movements
-	(*Movement)(nil),        // 5: streamjury.v1.Movement
-	(*Holding)(nil),         // 6: streamjury.v1.Holding
-	(*Case)(nil),            // 7: streamjury.v1.Case
-	(*Settlement)(nil),      // 8: streamjury.v1.Settlement
-	(*Relay)(nil),           // 9: streamjury.v1.Relay
-	(*Membership)(nil),      // 10: streamjury.v1.Membership
-	(*CourtEvent)(nil),      // 11: streamjury.v1.CourtEvent
+	(*RecordsRemoved)(nil),  // 3: streamjury.v1.RecordsRemoved
+	(*RulesActivation)(nil), // 4: streamjury.v1.RulesActivation
+	(*Movements)(nil),       // 5: streamjury.v1.Movements
+	(*Movement)(nil),        // 6: streamjury.v1.Movement
+	(*Holding)(nil),         // 7: streamjury.v1.Holding
+	(*Case)(nil),            // 8: streamjury.v1.Case
+	(*Settlement)(nil),      // 9: streamjury.v1.Settlement
+	(*Relay)(nil),           // 10: streamjury.v1.Relay
+	(*Membership)(nil),      // 11: streamjury.v1.Membership
+	(*CourtEvent)(nil),      // 12: streamjury.v1.CourtEvent
+	(*Stream)(nil),          // 13: streamjury.v1.Stream
+	(*StreamRoute)(nil),     // 14: streamjury.v1.StreamRoute
 }
 var file_streamjury_v1_event_proto_depIdxs = []int32{
-	7,  // 0: streamjury.v1.Event.case_opened:type_name -> streamjury.v1.Case
-	7,  // 1: streamjury.v1.Event.panel_drawn:type_name -> streamjury.v1.Case
-	7,  // 2: streamjury.v1.Event.case_closed:type_name -> streamjury.v1.Case
-	8,  // 3: streamjury.v1.Event.epoch_settled:type_name -> streamjury.v1.Settlement
-	9,  // 4: streamjury.v1.Event.relay_changed:type_name -> streamjury.v1.Relay
-	10, // 5: streamjury.v1.Event.membership_frozen:type_name -> streamjury.v1.Membership
-	4,  // 6: streamjury.v1.Event.money_moved:type_name -> streamjury.v1.Movements
-	3,  // 7: streamjury.v1.Event.rules_activated:type_name -> streamjury.v1.RulesActivation
-	11, // 8: streamjury.v1.Event.court:type_name -> streamjury.v1.CourtEvent
-	5,  // 9: streamjury.v1.Movements.movements:type_name -> streamjury.v1.Movement
-	1,  // 10: streamjury.v1.Movement.kind:type_name -> streamjury.v1.MovementKind
-	6,  // 11: streamjury.v1.Movement.source:type_name -> streamjury.v1.Holding
-	6,  // 12: streamjury.v1.Movement.destination:type_name -> streamjury.v1.Holding
-	0,  // 13: streamjury.v1.Holding.kind:type_name -> streamjury.v1.HoldingKind
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 0: streamjury.v1.Event.case_opened:type_name -> streamjury.v1.Case
+	8,  // 1: streamjury.v1.Event.panel_drawn:type_name -> streamjury.v1.Case
+	8,  // 2: streamjury.v1.Event.case_closed:type_name -> streamjury.v1.Case
+	9,  // 3: streamjury.v1.Event.epoch_settled:type_name -> streamjury.v1.Settlement
+	10, // 4: streamjury.v1.Event.relay_changed:type_name -> streamjury.v1.Relay
+	11, // 5: streamjury.v1.Event.membership_frozen:type_name -> streamjury.v1.Membership
+	5,  // 6: streamjury.v1.Event.money_moved:type_name -> streamjury.v1.Movements
+	4,  // 7: streamjury.v1.Event.rules_activated:type_name -> streamjury.v1.RulesActivation
+	12, // 8: streamjury.v1.Event.court:type_name -> streamjury.v1.CourtEvent
+	3,  // 9: streamjury.v1.Event.records_removed:type_name -> streamjury.v1.RecordsRemoved
+	10, // 10: streamjury.v1.RecordsRemoved.relays:type_name -> streamjury.v1.Relay
+	13, // 11: streamjury.v1.RecordsRemoved.streams:type_name -> streamjury.v1.Stream
+	14, // 12: streamjury.v1.RecordsRemoved.last_routes:type_name -> streamjury.v1.StreamRoute
+	6,  // 13: streamjury.v1.Movements.movements:type_name -> streamjury.v1.Movement
+	1,  // 14: streamjury.v1.Movement.kind:type_name -> streamjury.v1.MovementKind
+	7,  // 15: streamjury.v1.Movement.source:type_name -> streamjury.v1.Holding
+	7,  // 16: streamjury.v1.Movement.destination:type_name -> streamjury.v1.Holding
+	0,  // 17: streamjury.v1.Holding.kind:type_name -> streamjury.v1.HoldingKind
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_event_proto_init() }
@@ -810,6 +901,7 @@ func file_streamjury_v1_event_proto_init() {
 		(*Event_MoneyMoved)(nil),
 		(*Event_RulesActivated)(nil),
 		(*Event_Court)(nil),
+		(*Event_RecordsRemoved)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -817,7 +909,7 @@ func file_streamjury_v1_event_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_event_proto_rawDesc), len(file_streamjury_v1_event_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
