@@ -1,13 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
@@ -20,12 +19,15 @@ func (c *Client) getWatchTimeout() time.Duration {
 
 // Watch passes handle the state that request.Filter selects, and then each change and heartbeat, until ctx ends or
 // handle returns an error. Every update is complete: its parts are already merged. After a failover the watch
-// resumes from the last update, so the state never moves backward.
+// resumes from the last update, so the state never moves backward, and keeps the routes that it has of an interrupted one.
+// Routes share their endpoints and keys, so clone one before modifying it.
 func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle func(*apiv1.WatchUpdate) error) error {
 	request = request.CloneVT()
+	request.AcceptsCompactRoutes = true
+	var assembler rpc.UpdateAssembler
 	var abandonedCount atomic.Int32 // Since the last complete update.
 	return c.retry(ctx, func(current *attempt) error {
-		var update *apiv1.WatchUpdate
+		request.InterruptedUpdates = assembler.Restart()
 		isEstablished := false
 		defer func() {
 			if isEstablished {
@@ -47,18 +49,17 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 				cancel(errStreamSilent)
 			}
 		}(current.node)
-		return receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
+		var malformedErr error
+		err := receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
 			stopProbe()
-			if update == nil {
-				update = part
-			} else {
-				proto.Merge(update, part)
+			complete, err := assembler.AddPart(part)
+			if complete == nil {
+				if len(part.Routes) > 0 {
+					current.recordProgress()
+				}
+				malformedErr = err
+				return err
 			}
-			if part.Continues {
-				return nil
-			}
-			complete := update
-			update, complete.Continues = nil, false
 			abandonedCount.Store(0)
 			current.recordProgress()
 			request.KnownVersion, request.KnownTimeMs = complete.Version, complete.Status.GetTimeMs()
@@ -73,6 +74,10 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 			}
 			return handle(complete)
 		})
+		if malformedErr != nil {
+			assembler = rpc.UpdateAssembler{}
+		}
+		return cmp.Or(malformedErr, err) // err would be final, but another node may be intact.
 	})
 }
 

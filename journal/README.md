@@ -55,6 +55,8 @@ is the design on paper that preceded the code.
 | | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |
 | | [receipt-rights](receipt-rights.md) | The issuer draws who may send receipts |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
+| | [dead-host-limit](dead-host-limit.md) | Restarts beside a dead host wait for it, because no rule can do better |
+| | [large-sponsors](large-sponsors.md) | Cursors in lists, and watch updates that resume and repeat nothing |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |
 | | [beacon-round-message](beacon-round-message.md) | One signature for each round, over the history's checkpoint |

@@ -1364,7 +1364,7 @@ type ListRelaysResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Relays        []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Matches on all pages.
+	// Matches on all pages. An unsorted list counts them once, for its first page.
 	TotalCount    uint32 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3631,9 +3631,15 @@ type WatchRequest struct {
 	// The version of the last complete update that the caller holds for this filter; 0 for none.
 	KnownVersion uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// That update's status.time_ms. It tells a version of this history from one that a restore from backup discarded.
-	KnownTimeMs   int64 `protobuf:"varint,3,opt,name=known_time_ms,json=knownTimeMs,proto3" json:"known_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownTimeMs int64 `protobuf:"varint,3,opt,name=known_time_ms,json=knownTimeMs,proto3" json:"known_time_ms,omitempty"`
+	// What the caller has kept of the interrupted updates since known_version, by ascending last_stream_id.
+	InterruptedUpdates []*InterruptedUpdate `protobuf:"bytes,110,rep,name=interrupted_updates,json=interruptedUpdates,proto3" json:"interrupted_updates,omitempty"`
+	// Lets a route omit what an earlier route of the same update has stated. An endpoint with only a relay_id is that
+	// relay's last one. A route without a publisher_key has that of the route before it. A route without a sponsor_key has
+	// that route's sponsor_key, service_key, service_key_endorsement, previous_service_key and issuer_addresses.
+	AcceptsCompactRoutes bool `protobuf:"varint,111,opt,name=accepts_compact_routes,json=acceptsCompactRoutes,proto3" json:"accepts_compact_routes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -3687,6 +3693,89 @@ func (x *WatchRequest) GetKnownTimeMs() int64 {
 	return 0
 }
 
+func (x *WatchRequest) GetInterruptedUpdates() []*InterruptedUpdate {
+	if x != nil {
+		return x.InterruptedUpdates
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetAcceptsCompactRoutes() bool {
+	if x != nil {
+		return x.AcceptsCompactRoutes
+	}
+	return false
+}
+
+// InterruptedUpdate names an update whose routes, which ascend by stream ID, have arrived up to last_stream_id.
+type InterruptedUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ReplacesAll   bool                   `protobuf:"varint,3,opt,name=replaces_all,json=replacesAll,proto3" json:"replaces_all,omitempty"`
+	LastStreamId  uint32                 `protobuf:"varint,4,opt,name=last_stream_id,json=lastStreamId,proto3" json:"last_stream_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InterruptedUpdate) Reset() {
+	*x = InterruptedUpdate{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InterruptedUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InterruptedUpdate) ProtoMessage() {}
+
+func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InterruptedUpdate.ProtoReflect.Descriptor instead.
+func (*InterruptedUpdate) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *InterruptedUpdate) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *InterruptedUpdate) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *InterruptedUpdate) GetReplacesAll() bool {
+	if x != nil {
+		return x.ReplacesAll
+	}
+	return false
+}
+
+func (x *InterruptedUpdate) GetLastStreamId() uint32 {
+	if x != nil {
+		return x.LastStreamId
+	}
+	return 0
+}
+
 // WatchUpdate carries what changed since the previous update. One with only a version and a status is a heartbeat.
 type WatchUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3708,14 +3797,18 @@ type WatchUpdate struct {
 	Cases          []*Case  `protobuf:"bytes,10,rep,name=cases,proto3" json:"cases,omitempty"`
 	RemovedCaseIds []uint64 `protobuf:"varint,11,rep,packed,name=removed_case_ids,json=removedCaseIds,proto3" json:"removed_case_ids,omitempty"`
 	// Set on the first update after a resumption: everything that the filter selects now. Drop the rest.
-	Selection     *Selection `protobuf:"bytes,12,opt,name=selection,proto3" json:"selection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Selection *Selection `protobuf:"bytes,12,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Streams whose route belongs to this update, and is the last one that the caller received in an interrupted update.
+	KeptStreamIds []uint32 `protobuf:"varint,110,rep,packed,name=kept_stream_ids,json=keptStreamIds,proto3" json:"kept_stream_ids,omitempty"`
+	// True when the routes are as accepts_compact_routes permits.
+	HasCompactRoutes bool `protobuf:"varint,111,opt,name=has_compact_routes,json=hasCompactRoutes,proto3" json:"has_compact_routes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3820,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3833,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -3827,6 +3920,20 @@ func (x *WatchUpdate) GetSelection() *Selection {
 	return nil
 }
 
+func (x *WatchUpdate) GetKeptStreamIds() []uint32 {
+	if x != nil {
+		return x.KeptStreamIds
+	}
+	return nil
+}
+
+func (x *WatchUpdate) GetHasCompactRoutes() bool {
+	if x != nil {
+		return x.HasCompactRoutes
+	}
+	return false
+}
+
 type Selection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
@@ -3837,7 +3944,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3956,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3969,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -3891,7 +3998,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4010,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4023,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -3945,7 +4052,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4064,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4077,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -3999,7 +4106,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4118,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4131,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
@@ -4061,7 +4168,7 @@ type RelayUptime struct {
 
 func (x *RelayUptime) Reset() {
 	*x = RelayUptime{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4180,7 @@ func (x *RelayUptime) String() string {
 func (*RelayUptime) ProtoMessage() {}
 
 func (x *RelayUptime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4193,7 @@ func (x *RelayUptime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayUptime.ProtoReflect.Descriptor instead.
 func (*RelayUptime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RelayUptime) GetUptimeMs() int64 {
@@ -4136,7 +4243,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4255,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4268,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4452,11 +4559,18 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"shardIndex\x12\x1f\n" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCountB\x06\n" +
-	"\x04role\"\x8b\x01\n" +
+	"\x04role\"\x94\x02\n" +
 	"\fWatchRequest\x122\n" +
 	"\x06filter\x18\x01 \x01(\v2\x1a.streamjury.v1.WatchFilterR\x06filter\x12#\n" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\x12\"\n" +
-	"\rknown_time_ms\x18\x03 \x01(\x03R\vknownTimeMs\"\xa4\x04\n" +
+	"\rknown_time_ms\x18\x03 \x01(\x03R\vknownTimeMs\x12Q\n" +
+	"\x13interrupted_updates\x18n \x03(\v2 .streamjury.v1.InterruptedUpdateR\x12interruptedUpdates\x124\n" +
+	"\x16accepts_compact_routes\x18o \x01(\bR\x14acceptsCompactRoutes\"\x8f\x01\n" +
+	"\x11InterruptedUpdate\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
+	"\freplaces_all\x18\x03 \x01(\bR\vreplacesAll\x12$\n" +
+	"\x0elast_stream_id\x18\x04 \x01(\rR\flastStreamId\"\xfa\x04\n" +
 	"\vWatchUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcontinues\x18\x02 \x01(\bR\tcontinues\x12!\n" +
@@ -4470,7 +4584,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x05cases\x18\n" +
 	" \x03(\v2\x13.streamjury.v1.CaseR\x05cases\x12(\n" +
 	"\x10removed_case_ids\x18\v \x03(\x04R\x0eremovedCaseIds\x126\n" +
-	"\tselection\x18\f \x01(\v2\x18.streamjury.v1.SelectionR\tselection\"E\n" +
+	"\tselection\x18\f \x01(\v2\x18.streamjury.v1.SelectionR\tselection\x12&\n" +
+	"\x0fkept_stream_ids\x18n \x03(\rR\rkeptStreamIds\x12,\n" +
+	"\x12has_compact_routes\x18o \x01(\bR\x10hasCompactRoutes\"E\n" +
 	"\tSelection\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12\x19\n" +
@@ -4569,7 +4685,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4627,190 +4743,192 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*FileChunk)(nil),                  // 53: streamjury.v1.FileChunk
 	(*WatchFilter)(nil),                // 54: streamjury.v1.WatchFilter
 	(*WatchRequest)(nil),               // 55: streamjury.v1.WatchRequest
-	(*WatchUpdate)(nil),                // 56: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 57: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 58: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 59: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 60: streamjury.v1.KeepAliveRequest
-	(*RelayUptime)(nil),                // 61: streamjury.v1.RelayUptime
-	(*KeepAliveResponse)(nil),          // 62: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 63: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 64: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 65: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 66: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 67: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 68: streamjury.v1.LedgerMember
-	(*Parameters)(nil),                 // 69: streamjury.v1.Parameters
-	(*Sponsor)(nil),                    // 70: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 71: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 72: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 73: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 74: streamjury.v1.Stream
-	(Verdict)(0),                       // 75: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 76: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 77: streamjury.v1.Case
-	(*Payment)(nil),                    // 78: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 79: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 80: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 81: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 82: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 83: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 84: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 85: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 86: streamjury.v1.Event
-	(*Genesis)(nil),                    // 87: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 88: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 89: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 90: streamjury.v1.KeyEscrow
-	(*AuditTarget)(nil),                // 91: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 92: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 93: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 94: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 95: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 96: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 97: streamjury.v1.InclusionProof
+	(*InterruptedUpdate)(nil),          // 56: streamjury.v1.InterruptedUpdate
+	(*WatchUpdate)(nil),                // 57: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 58: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 59: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 60: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 61: streamjury.v1.KeepAliveRequest
+	(*RelayUptime)(nil),                // 62: streamjury.v1.RelayUptime
+	(*KeepAliveResponse)(nil),          // 63: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 64: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 65: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 66: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 67: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 68: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 69: streamjury.v1.LedgerMember
+	(*Parameters)(nil),                 // 70: streamjury.v1.Parameters
+	(*Sponsor)(nil),                    // 71: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 72: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 73: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 74: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 75: streamjury.v1.Stream
+	(Verdict)(0),                       // 76: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 77: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 78: streamjury.v1.Case
+	(*Payment)(nil),                    // 79: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 80: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 81: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 82: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 83: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 84: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 85: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 86: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 87: streamjury.v1.Event
+	(*Genesis)(nil),                    // 88: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 89: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 90: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 91: streamjury.v1.KeyEscrow
+	(*AuditTarget)(nil),                // 92: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 93: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 94: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 95: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 96: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 97: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 98: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	63, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
-	4,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	64, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	65, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	66, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	67, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	68, // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	65, // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	69, // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	68, // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	66, // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	64, // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	16, // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	70, // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	16, // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	71, // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,  // 16: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	72, // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	16, // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	73, // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,  // 20: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	74, // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	16, // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	75, // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	76, // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	77, // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	72, // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	74, // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	70, // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	77, // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	16, // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	33, // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	65, // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	35, // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	16, // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	33, // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	78, // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	79, // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	75, // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	38, // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	16, // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	33, // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	80, // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	41, // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	81, // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	16, // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	81, // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	82, // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	16, // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	33, // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	83, // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	84, // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	54, // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	65, // 53: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	68, // 54: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	72, // 55: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	70, // 56: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	85, // 57: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	77, // 58: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	57, // 59: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	86, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	61, // 61: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
-	81, // 62: streamjury.v1.RelayUptime.earlier_uptimes:type_name -> streamjury.v1.Period
-	2,  // 63: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,  // 64: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,  // 65: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,  // 66: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10, // 67: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11, // 68: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	13, // 69: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	14, // 70: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	15, // 71: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	17, // 72: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	19, // 73: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	20, // 74: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	22, // 75: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	22, // 76: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	23, // 77: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	25, // 78: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	26, // 79: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	26, // 80: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	27, // 81: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	29, // 82: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	31, // 83: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	32, // 84: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	34, // 85: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	37, // 86: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	40, // 87: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	40, // 88: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	44, // 89: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	45, // 90: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	47, // 91: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	49, // 92: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	50, // 93: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	51, // 94: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	52, // 95: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	55, // 96: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	58, // 97: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	60, // 98: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 99: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 100: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	87, // 101: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 102: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	88, // 103: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	12, // 104: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	89, // 105: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	70, // 106: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	90, // 107: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	18, // 108: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	72, // 109: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	21, // 110: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	74, // 111: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	85, // 112: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	24, // 113: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	91, // 114: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	77, // 115: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	92, // 116: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	28, // 117: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	30, // 118: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	93, // 119: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	94, // 120: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	36, // 121: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	39, // 122: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	42, // 123: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	43, // 124: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	95, // 125: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	46, // 126: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	48, // 127: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	96, // 128: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	97, // 129: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	53, // 130: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	53, // 131: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	56, // 132: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	59, // 133: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	62, // 134: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	99, // [99:135] is the sub-list for method output_type
-	63, // [63:99] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
+	65,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	66,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	67,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	68,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	69,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	66,  // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	70,  // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	69,  // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	67,  // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	65,  // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	16,  // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	71,  // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	16,  // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	72,  // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,   // 16: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	73,  // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	16,  // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	74,  // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,   // 20: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	75,  // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	16,  // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	76,  // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	77,  // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	78,  // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	73,  // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	75,  // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	71,  // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	78,  // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	16,  // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	33,  // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	66,  // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	35,  // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	16,  // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	33,  // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	79,  // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	80,  // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	76,  // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	38,  // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	16,  // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	33,  // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	81,  // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	41,  // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	82,  // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	16,  // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	82,  // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	83,  // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	16,  // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	33,  // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	84,  // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	85,  // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	54,  // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	56,  // 53: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	66,  // 54: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	69,  // 55: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	73,  // 56: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	71,  // 57: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	86,  // 58: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	78,  // 59: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	58,  // 60: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	87,  // 61: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	62,  // 62: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
+	82,  // 63: streamjury.v1.RelayUptime.earlier_uptimes:type_name -> streamjury.v1.Period
+	2,   // 64: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 65: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,   // 66: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,   // 67: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10,  // 68: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11,  // 69: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	13,  // 70: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	14,  // 71: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	15,  // 72: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	17,  // 73: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	19,  // 74: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	20,  // 75: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	22,  // 76: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	22,  // 77: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 78: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	25,  // 79: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	26,  // 80: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	26,  // 81: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 82: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	29,  // 83: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	31,  // 84: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	32,  // 85: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	34,  // 86: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	37,  // 87: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	40,  // 88: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	40,  // 89: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	44,  // 90: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	45,  // 91: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	47,  // 92: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	49,  // 93: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	50,  // 94: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	51,  // 95: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	52,  // 96: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	55,  // 97: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	59,  // 98: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	61,  // 99: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 100: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 101: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	88,  // 102: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,   // 103: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	89,  // 104: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	12,  // 105: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	90,  // 106: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	71,  // 107: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	91,  // 108: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	18,  // 109: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	73,  // 110: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	21,  // 111: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	75,  // 112: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	86,  // 113: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	24,  // 114: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	92,  // 115: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	78,  // 116: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	93,  // 117: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	28,  // 118: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	30,  // 119: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	94,  // 120: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	95,  // 121: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	36,  // 122: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	39,  // 123: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	42,  // 124: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	43,  // 125: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	96,  // 126: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	46,  // 127: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	48,  // 128: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	97,  // 129: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	98,  // 130: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	53,  // 131: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	53,  // 132: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	57,  // 133: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	60,  // 134: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	63,  // 135: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	100, // [100:136] is the sub-list for method output_type
+	64,  // [64:100] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -4845,7 +4963,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

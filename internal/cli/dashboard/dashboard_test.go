@@ -64,7 +64,7 @@ func TestPages(t *testing.T) {
 
 	t.Run("lists are filtered and paged", func(t *testing.T) {
 		requirePage(t, f.url+"/relays?status=ejected", http.StatusOK, "1 matching", `href="/relays/7"`)
-		body := requirePage(t, f.url+"/streams?status=open&sort=id", http.StatusOK, "120 matching", `href="?page=51&amp;sort=id&amp;status=open"`, "venue-50<")
+		body := requirePage(t, f.url+"/streams?status=open&sort=id", http.StatusOK, "120 matching", `href="?page=51.120&amp;sort=id&amp;status=open"`, "venue-50<")
 		require.NotContains(t, body, "venue-51<")
 		body = requirePage(t, f.url+"/streams?status=open&sort=id&page=101", http.StatusOK, "venue-120<", "First page", `href="?sort=id&amp;status=closed"`)
 		require.NotContains(t, body, "Next page")

@@ -8,17 +8,17 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/archive"
 )
 
 // orderedPage is a page of a list that the caller may sort.
 type orderedPage struct {
-	archive.Page
+	idPage
 	isSorted, isDescending bool
 	// boundary is where the previous page of a sorted list ended, or nil.
 	boundary *pageBoundary
@@ -139,7 +139,7 @@ func parseOrderedPage(requested *apiv1.Page, order protoreflect.Enum, isDescendi
 		}
 		requested = &apiv1.Page{Size: requested.Size}
 	}
-	selected.Page, err = parsePage(requested)
+	selected.idPage, err = parseIDPage(requested)
 	return selected, err
 }
 
@@ -153,7 +153,7 @@ func (p orderedPage) compareElements(left, right sortedElement) int {
 // cutOrderedPage is cutPage in the order of getKey, and then of the IDs.
 func cutOrderedPage[ID ~uint32](selected orderedPage, ids iter.Seq[ID], getKey func(ID) sortKey) (pageIDs []ID, nextToken string, totalCount uint32) {
 	if !selected.isSorted {
-		return cutPage(selected.Page, ids)
+		return cutPage(selected.idPage, ids)
 	}
 	var elements []sortedElement
 	for id := range ids {
@@ -177,4 +177,12 @@ func cutOrderedPage[ID ~uint32](selected orderedPage, ids iter.Seq[ID], getKey f
 		}
 	}
 	return pageIDs, nextToken, uint32(len(elements))
+}
+
+// listMatches is cutOrderedPage for the candidates that match, with the state's read lock held as for filterIDs.
+func listMatches[ID ~uint32](
+	readLock sync.Locker, selected orderedPage, candidates iter.Seq[ID], matches func(ID) bool, getKey func(ID) sortKey,
+) (pageIDs []ID, nextToken string, totalCount uint32) {
+	pageIDs, nextToken, totalCount = cutOrderedPage(selected, filterIDs(readLock, candidates, matches), getKey)
+	return slices.DeleteFunc(pageIDs, func(id ID) bool { return !matches(id) }), nextToken, totalCount
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,14 +83,14 @@ func TestLongListHoldsEachElementOnceWhateverTheChangeOfOrder(t *testing.T) {
 				require.NoError(t, err)
 				var ids []uint32
 				keys := random.Perm(elementCount + 1)
-				ids, token, _ = cutOrderedPage(selected, iterateIDs[uint32](elementCount), func(id uint32) sortKey {
+				ids, token, _ = cutOrderedPage(selected, iterateIDs[uint32](0, elementCount), func(id uint32) sortKey {
 					return sortKey{Number: uint64(keys[id]), Revision: revision}
 				})
 				require.Less(t, len(token), maxTokenLength)
 				listedIDs = append(listedIDs, ids...)
 			}
 			slices.Sort(listedIDs)
-			require.True(t, slices.Equal(slices.Collect(iterateIDs[uint32](elementCount)), listedIDs), "%d elements, revision %d", elementCount, revision)
+			require.True(t, slices.Equal(slices.Collect(iterateIDs[uint32](0, elementCount)), listedIDs), "%d elements, revision %d", elementCount, revision)
 		}
 	}
 }
@@ -147,8 +148,36 @@ func FuzzParseOrderedPage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, token string) {
 		if selected, err := parseOrderedPage(&apiv1.Page{Size: 1, Token: token}, apiv1.StreamSort_STREAM_SORT_NAME, false); err == nil {
-			_, _, totalCount := cutOrderedPage(selected, iterateIDs[uint32](3), func(uint32) sortKey { return sortKey{} })
+			_, _, totalCount := cutOrderedPage(selected, iterateIDs[uint32](0, 3), func(uint32) sortKey { return sortKey{} })
 			require.EqualValues(t, 3, totalCount)
 		}
 	})
+}
+
+func TestUnsortedListVisitsEachElementAboutTwice(t *testing.T) {
+	const elementCount, pageSize = 10_000, 10
+	var listedIDs []uint32
+	var visitCount int
+	lock := new(sync.Mutex)
+	lock.Lock()
+	for token := ""; listedIDs == nil || token != ""; {
+		selected, err := parseOrderedPage(&apiv1.Page{Size: pageSize, Token: token}, apiv1.StreamSort_STREAM_SORT_UNSPECIFIED, false)
+		require.NoError(t, err)
+		ids, nextToken, totalCount := listMatches(lock, selected, iterateIDs[uint32](selected.getFirstID(), elementCount), func(id uint32) bool {
+			visitCount++
+			return id%2 == 0
+		}, nil)
+		require.EqualValues(t, elementCount/2, totalCount)
+		listedIDs, token = append(listedIDs, ids...), nextToken
+	}
+	require.Len(t, slices.Compact(listedIDs), elementCount/2)
+	require.True(t, slices.IsSorted(listedIDs))
+	require.Less(t, visitCount, 3*elementCount)
+}
+
+func TestTokenOfAnOlderReleaseContinuesAList(t *testing.T) {
+	selected, err := parseIDPage(&apiv1.Page{Size: 2, Token: "3"})
+	require.NoError(t, err)
+	ids, nextToken, totalCount := cutPage(selected, iterateIDs[uint32](selected.getFirstID(), 9))
+	require.Equal(t, []any{[]uint32{3, 4}, "5.9", uint32(9)}, []any{ids, nextToken, totalCount})
 }

@@ -103,7 +103,7 @@ func resolveStream(ledger *state.State, request *apiv1.GetStreamRequest) (protoc
 		return protocol.StreamID(request.Id), nil
 	}
 	var found protocol.StreamID
-	for sponsorID := range iterateIDs[protocol.SponsorID](ledger.GetSponsorCount()) {
+	for sponsorID := range iterateIDs[protocol.SponsorID](0, ledger.GetSponsorCount()) {
 		id := ledger.GetStreamIDByName(sponsorID, request.Name)
 		switch {
 		case id == 0 || request.SponsorId != 0 && request.SponsorId != uint32(sponsorID):

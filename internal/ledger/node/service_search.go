@@ -90,7 +90,7 @@ func findMatches[ID ~uint32](query searchQuery, count int, matches func(ID) bool
 	if query.id >= 1 && query.id <= uint64(count) {
 		ids = append(ids, ID(query.id))
 	}
-	for id := range iterateIDs[ID](count) {
+	for id := range iterateIDs[ID](0, count) {
 		if len(ids) == query.limit {
 			break
 		}

@@ -35,7 +35,7 @@ func splitWatchPart(part *apiv1.WatchUpdate) []*apiv1.WatchUpdate {
 	reserveBytes := func(count int) *apiv1.WatchUpdate {
 		if size >= chunkBytes {
 			chunks[len(chunks)-1].Continues = true
-			chunks, size = append(chunks, &apiv1.WatchUpdate{Continues: continues}), 0
+			chunks, size = append(chunks, &apiv1.WatchUpdate{Continues: continues, HasCompactRoutes: part.HasCompactRoutes}), 0
 		}
 		size += count
 		return chunks[len(chunks)-1]

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -21,9 +22,13 @@ import (
 // A cache file is cacheHeader || checksum || an encoded WatchUpdate that replaces everything. The checksum also
 // covers the network ID and the filter, so that the cache of another network or role is never used. A sponsor's
 // view also uses the cache of an earlier service key.
-const cacheHeader = "streamjury view 1\n"
+const (
+	cacheHeader = "streamjury view 2\n"
+	// version1CacheHeader precedes routes that are not compact.
+	version1CacheHeader = "streamjury view 1\n"
+)
 
-// minCacheInterval limits the rewrites of a large view, which takes about 30 MB for a sponsor of 40,000 streams.
+// minCacheInterval limits the rewrites of a large view, which takes about 7 MB for a sponsor of 40,000 streams.
 const minCacheInterval = time.Second
 
 func computeCacheChecksum(network protocol.NetworkID, filter *apiv1.WatchFilter, body []byte) ([]byte, error) {
@@ -39,7 +44,7 @@ func computeCacheChecksum(network protocol.NetworkID, filter *apiv1.WatchFilter,
 }
 
 func encodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, snapshot *Snapshot) ([]byte, error) {
-	body, err := (&apiv1.WatchUpdate{
+	update := &apiv1.WatchUpdate{
 		Version:     snapshot.Version,
 		ReplacesAll: true,
 		Status:      snapshot.Status,
@@ -48,7 +53,9 @@ func encodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, snapshot
 		Sponsors:    slices.Collect(maps.Values(snapshot.Sponsors)),
 		Routes:      slices.Collect(maps.Values(snapshot.Routes)),
 		Cases:       slices.Collect(maps.Values(snapshot.Cases)),
-	}).MarshalVT()
+	}
+	new(rpc.RouteCompactor).CompactRoutes(update)
+	body, err := update.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +65,9 @@ func encodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, snapshot
 
 func decodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, content []byte) (*apiv1.WatchUpdate, error) {
 	content, hasHeader := bytes.CutPrefix(content, []byte(cacheHeader))
+	if !hasHeader {
+		content, hasHeader = bytes.CutPrefix(content, []byte(version1CacheHeader))
+	}
 	if !hasHeader || len(content) < sha256.Size {
 		return nil, fmt.Errorf("the file does not start with %q and a checksum", cacheHeader)
 	}
@@ -71,7 +81,7 @@ func decodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, content 
 		return err == nil && bytes.Equal(checksum, expectedChecksum)
 	}
 	if matchesChecksum(filter) || filter.GetSponsorKey() != nil && len(update.Sponsors) == 1 && matchesChecksum(newServiceKeyFilter(update.Sponsors[0])) {
-		return update, nil
+		return update, new(rpc.RouteCompactor).ExpandRoutes(update)
 	}
 	return nil, errors.New("checksum mismatch: the file is damaged, or belongs to another network or key")
 }

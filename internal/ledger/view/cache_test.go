@@ -18,7 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const fixturePath = "testdata/cache-v1.bin"
+const fixturePath = "testdata/cache-v2.bin"
 
 var (
 	updateFixture  = flag.Bool("update", false, "rewrite "+fixturePath)
@@ -35,18 +35,20 @@ func newSampleSnapshot() *Snapshot {
 	}
 }
 
-func TestCacheVersion1FixtureOpens(t *testing.T) {
+func TestCacheFixturesOpen(t *testing.T) {
 	if *updateFixture {
 		content, err := encodeCache(fixtureNetwork, fixtureFilter, newSampleSnapshot())
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(fixturePath, content, 0o644))
 	}
-	content, err := os.ReadFile(fixturePath)
-	require.NoError(t, err)
-	update, err := decodeCache(fixtureNetwork, fixtureFilter, content)
-	require.NoError(t, err)
-	require.EqualValues(t, 42, update.Version)
-	require.Equal(t, "quotes", update.Routes[0].Name)
+	for _, path := range []string{"testdata/cache-v1.bin", fixturePath} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		update, err := decodeCache(fixtureNetwork, fixtureFilter, content)
+		require.NoError(t, err)
+		require.EqualValues(t, 42, update.Version)
+		require.Equal(t, "quotes", update.Routes[0].Name)
+	}
 }
 
 func TestNewUsesOnlyAnIntactCacheOfItsOwnFilter(t *testing.T) {

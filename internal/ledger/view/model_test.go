@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -10,10 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/ledger/watch"
@@ -46,6 +47,7 @@ type follower struct {
 	watcher    *watch.Watcher
 	snapshot   *Snapshot
 	lastUpdate *apiv1.WatchUpdate
+	assembler  rpc.UpdateAssembler
 }
 
 func (n *watchedNetwork) follow(t require.TestingT, filter *apiv1.WatchFilter) *follower {
@@ -55,10 +57,28 @@ func (n *watchedNetwork) follow(t require.TestingT, filter *apiv1.WatchFilter) *
 }
 
 func (f *follower) connect(t require.TestingT, n *watchedNetwork) {
-	var err error
-	f.watcher, err = n.hub.Open(&apiv1.WatchRequest{Filter: f.filter, KnownVersion: f.snapshot.Version, KnownTimeMs: f.snapshot.Status.GetTimeMs()})
-	require.NoError(t, err)
+	f.openWatcher(t, n)
 	f.receiveUpdate(t)
+}
+
+// connectBriefly loses the connection after at most routeCount routes, before the end of the first update.
+func (f *follower) connectBriefly(t require.TestingT, n *watchedNetwork, routeCount int) {
+	f.openWatcher(t, n)
+	require.ErrorIs(t, f.watcher.SendUpdate(func(part *apiv1.WatchUpdate) error {
+		part.Routes, part.Continues = part.Routes[:min(routeCount, len(part.Routes))], true
+		_, err := f.assembler.AddPart(part)
+		require.NoError(t, err)
+		return io.EOF
+	}), io.EOF)
+	f.disconnect()
+}
+
+func (f *follower) openWatcher(t require.TestingT, n *watchedNetwork) {
+	var err error
+	f.watcher, err = n.hub.Open(&apiv1.WatchRequest{
+		Filter: f.filter, KnownVersion: f.snapshot.Version, KnownTimeMs: f.snapshot.Status.GetTimeMs(), InterruptedUpdates: f.assembler.Restart(),
+	})
+	require.NoError(t, err)
 }
 
 func (f *follower) disconnect() {
@@ -67,10 +87,11 @@ func (f *follower) disconnect() {
 }
 
 func (f *follower) receiveUpdate(t require.TestingT) {
-	f.lastUpdate = &apiv1.WatchUpdate{}
-	require.NoError(t, f.watcher.SendUpdate(func(part *apiv1.WatchUpdate) error {
-		proto.Merge(f.lastUpdate, part)
-		return nil
+	var compactor rpc.RouteCompactor
+	require.NoError(t, f.watcher.SendUpdate(func(part *apiv1.WatchUpdate) (err error) {
+		compactor.CompactRoutes(part)
+		f.lastUpdate, err = f.assembler.AddPart(part)
+		return err
 	}))
 	f.snapshot, _ = f.snapshot.applyUpdate(f.lastUpdate)
 }
@@ -269,6 +290,25 @@ func TestViewsEqualTheLedgerThroughChangesAndReconnections(t *testing.T) {
 					f.disconnect()
 				}
 			},
+			"interrupt updates": func(t *rapid.T) {
+				isCacheLost, routeCount := rapid.Bool().Draw(t, "is cache lost"), rapid.IntRange(0, 3).Draw(t, "routes")
+				for _, f := range followers {
+					if f.watcher != nil {
+						f.disconnect()
+					}
+					if isCacheLost {
+						f.snapshot, f.assembler = &Snapshot{}, rpc.UpdateAssembler{}
+					}
+					f.connectBriefly(t, n, routeCount)
+				}
+			},
+			"connect all": func(t *rapid.T) {
+				for _, f := range followers {
+					if f.watcher == nil {
+						f.connect(t, n)
+					}
+				}
+			},
 			"restore snapshot": func(*rapid.T) { n.hub.Reset(n.State, n.version) },
 			"": func(t *rapid.T) {
 				for index, f := range followers {
@@ -280,6 +320,31 @@ func TestViewsEqualTheLedgerThroughChangesAndReconnections(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestFirstViewArrivesAlthoughNoConnectionCarriesAllOfIt(t *testing.T) {
+	t.Parallel()
+	const streamCount, routesPerConnection = 100, 10
+	n := newWatchedNetwork(t)
+	n.JoinRelays(5, 1_000_000)
+	for index := range streamCount {
+		n.CreateStreams(statetest.NewOrder(fmt.Sprint("stream ", index), 3, 100, 10_000))
+	}
+	n.AdvanceRound()
+	f := &follower{filter: NewSponsorFilter(statetest.Sponsor.Public()), snapshot: &Snapshot{}}
+	for range streamCount / routesPerConnection {
+		f.connectBriefly(t, n, routesPerConnection)
+		n.AdvanceRound()
+	}
+	n.MustSubmit(statetest.Sponsor, &apiv1.CloseStream{StreamId: 7})
+	f.openWatcher(t, n)
+	require.NoError(t, f.watcher.SendUpdate(func(part *apiv1.WatchUpdate) (err error) {
+		require.LessOrEqual(t, len(part.Routes), routesPerConnection)
+		f.lastUpdate, err = f.assembler.AddPart(part)
+		return err
+	}))
+	f.snapshot, _ = f.snapshot.applyUpdate(f.lastUpdate)
+	require.Empty(t, findDifference(n.State, f.filter, f.snapshot))
 }
 
 func TestModelDetectsAStaleView(t *testing.T) {

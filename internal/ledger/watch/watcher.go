@@ -29,6 +29,8 @@ type Watcher struct {
 	// sent is the selection that the caller holds; nil before the first update.
 	sent         *selection
 	sentSponsors map[protocol.SponsorID]uint64
+	// interrupted lists, until the first update is sent, the updates of which the caller has kept routes.
+	interrupted []*apiv1.InterruptedUpdate
 }
 
 // selection is what a filter selects at one version. Both lists ascend.
@@ -45,7 +47,7 @@ func (h *Hub) Open(request *apiv1.WatchRequest) (*Watcher, error) {
 	if filter.GetShardIndex() >= max(filter.GetShardCount(), 1) {
 		return nil, fmt.Errorf("filter.shard_index is %d, expected less than shard_count %d", filter.ShardIndex, filter.ShardCount)
 	}
-	watcher := &Watcher{hub: h, filter: filter, woken: make(chan struct{}, 1)}
+	watcher := &Watcher{hub: h, filter: filter, woken: make(chan struct{}, 1), interrupted: request.GetInterruptedUpdates()}
 	watcher.version, watcher.time = request.GetKnownVersion(), protocol.Timestamp(request.GetKnownTimeMs())
 	if filter.GetRole() != nil {
 		var err error
@@ -84,6 +86,7 @@ func (w *Watcher) SendUpdate(send func(*apiv1.WatchUpdate) error) error {
 		pendingStreamIDs = pendingStreamIDs[count:]
 		part.Continues = len(pendingStreamIDs) > 0
 		if err := send(part); err != nil || len(pendingStreamIDs) == 0 {
+			w.interrupted = nil
 			return err
 		}
 		part = &apiv1.WatchUpdate{}
@@ -99,6 +102,9 @@ func (w *Watcher) beginUpdate() (*apiv1.WatchUpdate, []protocol.StreamID) {
 	// streams do not tell what the caller holds.
 	update.ReplacesAll = !hub.canResume(w.version, w.time) || (w.filter.GetSponsorKey() != nil && w.hasSponsorChanged(current)) ||
 		w.mayHoldReplacedRelay(current)
+	w.interrupted = slices.DeleteFunc(w.interrupted, func(earlier *apiv1.InterruptedUpdate) bool {
+		return update.ReplacesAll && !earlier.GetReplacesAll() || !hub.canResume(earlier.GetVersion(), protocol.Timestamp(earlier.GetTimeMs()))
+	})
 	known := w.version
 	isStale := func(version uint64) bool { return update.ReplacesAll || version > known }
 
@@ -197,10 +203,21 @@ func (w *Watcher) addRoutes(update *apiv1.WatchUpdate, streamIDs []protocol.Stre
 			// The sponsor's record has the list. A copy in each route would let any sponsor exhaust a relay's memory.
 			route.IssuerAddresses = nil
 		}
-		update.Routes = append(update.Routes, route)
-		size += route.SizeVT() + w.addSponsor(update, protocol.SponsorID(route.SponsorId))
+		if size += w.addSponsor(update, protocol.SponsorID(route.SponsorId)); w.hasKeptRoute(id) {
+			update.KeptStreamIds = append(update.KeptStreamIds, uint32(id))
+		} else {
+			update.Routes, size = append(update.Routes, route), size+route.SizeVT()
+		}
 	}
 	return len(streamIDs)
+}
+
+// hasKeptRoute takes ascending IDs, and reports whether an interrupted update has given the caller the current route.
+func (w *Watcher) hasKeptRoute(id protocol.StreamID) bool {
+	for len(w.interrupted) > 0 && w.interrupted[0].LastStreamId < uint32(id) {
+		w.interrupted = w.interrupted[1:]
+	}
+	return len(w.interrupted) > 0 && max(w.hub.streamVersions.get(id), w.hub.resetVersion) <= w.interrupted[0].Version
 }
 
 // addSponsor adds the sponsor unless the caller holds its current record, and returns the added bytes. The hub stamps

@@ -14,6 +14,6 @@ A chunk has 16 KiB. On that link the list then took 139 s, and the backup of 740
 
 **Cost.** Each page first loses one attempt on every node, and `--timeout` must still cover a whole page. A backup of 105 MB over loopback took 0.8 s instead of 0.55 s.
 
-**Limit.** A node [still ends a stream](../large-watch-part-times-out.md) whose reader does not take one message in 30 s.
+**Limit.** A node [still ends a stream](large-watch-part-times-out.md) whose reader does not take one message in 30 s.
 
 **Test.** `TestQueryCompletesOnALinkThatIsSlowerThanEveryAttempt` and `TestWatchStartsOnALinkThatIsSlowerThanItsTimeout` in client, and `TestFileChunkArrivesWithinTheWriteTimeoutOnASlowLink` in internal/ledger/node.

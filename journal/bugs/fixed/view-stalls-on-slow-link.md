@@ -13,7 +13,7 @@ By reading, `receiveStream` (client/stream.go) also resets `failureCount` after 
 **Fix.** Only a complete update resets the failures. After every node has failed, a timeout restarts whenever 4 KiB have arrived on the node's connection, for whichever call. That exceeds a
 hung node's pings. A failed attempt that received as much also closes the connection if no other call uses it, which discards the node's queue. The view then arrived after 72 s and 117 s.
 
-**Partial attempts.** With two equal parts at 64 kbit/s, counting the connection's bytes alone took 129 s, and closing it too 81 s and 89 s. At 40 kbit/s [none sufficed](../large-watch-part-times-out.md).
+**Partial attempts.** With two equal parts at 64 kbit/s, counting the connection's bytes alone took 129 s, and closing it too 81 s and 89 s. At 40 kbit/s [none sufficed](large-watch-part-times-out.md).
 
 **Wrong first version.** It granted a whole second timeout for data from before a pause. `TestIdleTimeoutCountsFromTheLastData` covers that.
 

@@ -1,10 +1,8 @@
 # A large view does not arrive on a slow link with short epochs
 
-Status: open
+Status: fixed
 
-Known issue (Stalls and wrong reports): A daemon's large first view does not arrive on a link of 40 kbit/s if epochs last 30 s or less.
-
-**Found by** the reproduction of [view-stalls-on-slow-link](fixed/view-stalls-on-slow-link.md) at a lower rate, on real processes.
+**Found by** the reproduction of [view-stalls-on-slow-link](view-stalls-on-slow-link.md) at a lower rate, on real processes.
 
 **Symptom.** An issuer without a cache had no view of 512 streams, in two parts of 240 kB, after 240 s on a link of 40 kbit/s that drops what it cannot queue for 500 ms.
 With epochs of 600 s that is fixed. With epochs of 10 s or 30 s it remains.
@@ -31,4 +29,6 @@ One sponsor or route is never split.
 
 **Not built.** Smaller parts would each wait for a majority's confirmation on a busy ledger. A longer timeout for pings would weaken the handling of one-way partitions.
 
-**Test.** test/reproductions/tools/large-watch-part-times-out.sh shows what remains. `TestLargeWatchUpdateArrivesInSmallMessages` and `TestAcceptedConnectionHasAShortSendQueue` in internal/ledger/node cover the partial fix.
+**Fix.** An update [resumes after the last route that arrived, and repeats no endpoint](../../large-sponsors.md). The run at 40 kbit/s with 10 s epochs was ready after 41 s.
+
+**Test.** `TestFirstViewArrivesAlthoughNoConnectionCarriesAllOfIt` in internal/ledger/view, and `TestLargeWatchUpdateArrivesInSmallMessages` and `TestAcceptedConnectionHasAShortSendQueue` in internal/ledger/node.

@@ -1,10 +1,8 @@
 # With one of five hosts dead, a restart of two nodes blocks the ledger
 
-Status: open
+This is a stated limit, because no rule can avoid it.
 
-Known issue (Ledger and access): With one ledger host dead, a restart that leaves no majority running blocks the ledger until an operator acts. †
-
-**Found by.** It was a known price of [replica-recovery](../replica-recovery.md#fault-bound-and-its-price). An
+**Found by.** It was a known price of [replica-recovery](replica-recovery.md#fault-bound-and-its-price). An
 independent test of the ledger on real processes showed that two restarts suffice.
 
 **Symptom.** Node 5 is killed, and nodes 1 and 2 restart together. Four nodes run on intact disks, but nothing is
@@ -51,7 +49,7 @@ with every acknowledged transfer, also from old disks.
 would tell a restart from an old disk, but a snapshot of the whole machine restores it too. Only a counter that no snapshot includes, in a
 TPM or another service, separates the two runs, and the fault bound assumes none.
 
-**Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
-failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the first attempt, and
+**Test.** `TestRestartsBesideADeadVoterBlockOnlyWithoutARunningMajority` in internal/ledger/replica/consensus tests the
+bound. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the first attempt, and
 `TestVoterFormsAMajorityAsSoonAsItReturnsFromALongPartition` with the second.
 `TestLongSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` is the run of the last argument.
