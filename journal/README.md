@@ -71,7 +71,8 @@ is the design on paper that preceded the code.
 | | [verifier-speed](verifier-speed.md) | Signature checks in parallel with a serial replay |
 | | [replay-speed](replay-speed.md) | Why a replay under rules 2 waits for memory |
 | | [transfer-index](transfer-index.md) | Transfers are indexed by reference, once a round |
-| | [one-history](one-history.md) | Lineages, claims and introductions |
+| | [one-lying-node](one-lying-node.md) | What every node and client checks, so that one lying ledger node is harmless |
+| [one-history](one-history.md) | Lineages, claims and introductions |
 | | [history-agreement](history-agreement.md) | Signatures, reported roots and client marks |
 | | [history-scrub](history-scrub.md) | Repairing frames from peers |
 | | [slow-entries](slow-entries.md) | Arriving bytes count as heartbeats, and a sent batch fails only without a leader |

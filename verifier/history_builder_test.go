@@ -63,7 +63,11 @@ func (b *historyBuilder) forkHistory() *historyBuilder {
 
 // applyEntry returns why the machine ignored or rejected entry.
 func (b *historyBuilder) applyEntry(entry *apiv1.Entry) error {
-	applied := b.Apply(marshalMessage(b.t, entry))
+	decoded, err := machine.DecodeEntry(marshalMessage(b.t, entry))
+	if err != nil {
+		return err
+	}
+	applied := b.ApplyDecoded(decoded)
 	if applied.Ignored != nil {
 		return applied.Ignored
 	}

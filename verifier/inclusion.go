@@ -25,10 +25,8 @@ func VerifyInclusion(genesisHash Hash, beaconPublicKey string, proof *apiv1.Incl
 		return nil, nil, fmt.Errorf("checkpoint of round %d names the beacon key %x, not beaconPublicKey; verify an export of that time to learn its key",
 			proof.Checkpoint.Round, proof.Checkpoint.PublicKey)
 	}
-	scheme := beacon.NewScheme(genesisHash, nil)
-	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(proof.Checkpoint), Signature: proof.Checkpoint.Signature}
-	if err := scheme.Verify(publicKey, signed); err != nil {
-		return nil, nil, fmt.Errorf("checkpoint of round %d: %w", proof.Checkpoint.Round, err)
+	if err := beacon.NewScheme(genesisHash, nil).VerifyCheckpoint(proof.Checkpoint); err != nil {
+		return nil, nil, err
 	}
 	return history.DecodeRecord(proof.Record)
 }

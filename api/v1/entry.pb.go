@@ -168,6 +168,67 @@ func (*Entry_Keygen) isEntry_Kind() {}
 
 func (*Entry_StartLineage) isEntry_Kind() {}
 
+// Attestation is a statement that a ledger member has signed with its node key. Its use defines the body.
+type Attestation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Attestation) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Attestation) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Attestation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Lineage marks where an administrator started the history, or continued it from a backup.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +248,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +260,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +273,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lineage) GetId() uint64 {
@@ -261,7 +322,7 @@ type HistoryHead struct {
 
 func (x *HistoryHead) Reset() {
 	*x = HistoryHead{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +334,7 @@ func (x *HistoryHead) String() string {
 func (*HistoryHead) ProtoMessage() {}
 
 func (x *HistoryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +347,7 @@ func (x *HistoryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
 func (*HistoryHead) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryHead) GetRecordCount() uint64 {
@@ -317,7 +378,7 @@ type SealRound struct {
 
 func (x *SealRound) Reset() {
 	*x = SealRound{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +390,7 @@ func (x *SealRound) String() string {
 func (*SealRound) ProtoMessage() {}
 
 func (x *SealRound) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +403,7 @@ func (x *SealRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRound.ProtoReflect.Descriptor instead.
 func (*SealRound) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealRound) GetRound() uint64 {
@@ -378,7 +439,7 @@ type RevealRound struct {
 
 func (x *RevealRound) Reset() {
 	*x = RevealRound{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +451,7 @@ func (x *RevealRound) String() string {
 func (*RevealRound) ProtoMessage() {}
 
 func (x *RevealRound) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +464,7 @@ func (x *RevealRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealRound.ProtoReflect.Descriptor instead.
 func (*RevealRound) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevealRound) GetRound() uint64 {
@@ -436,7 +497,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +509,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +522,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Presence) GetMemberId() uint64 {
@@ -505,7 +566,7 @@ type ReportedDowntime struct {
 
 func (x *ReportedDowntime) Reset() {
 	*x = ReportedDowntime{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +578,7 @@ func (x *ReportedDowntime) String() string {
 func (*ReportedDowntime) ProtoMessage() {}
 
 func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +591,7 @@ func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedDowntime.ProtoReflect.Descriptor instead.
 func (*ReportedDowntime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportedDowntime) GetRelayId() uint32 {
@@ -575,7 +636,7 @@ type ReportDate struct {
 
 func (x *ReportDate) Reset() {
 	*x = ReportDate{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +648,7 @@ func (x *ReportDate) String() string {
 func (*ReportDate) ProtoMessage() {}
 
 func (x *ReportDate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +661,7 @@ func (x *ReportDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDate.ProtoReflect.Descriptor instead.
 func (*ReportDate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportDate) GetMinTimeMs() int64 {
@@ -642,7 +703,7 @@ type LedgerCheckpoint struct {
 
 func (x *LedgerCheckpoint) Reset() {
 	*x = LedgerCheckpoint{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +715,7 @@ func (x *LedgerCheckpoint) String() string {
 func (*LedgerCheckpoint) ProtoMessage() {}
 
 func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +728,7 @@ func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCheckpoint.ProtoReflect.Descriptor instead.
 func (*LedgerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerCheckpoint) GetRound() uint64 {
@@ -725,7 +786,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +798,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +811,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -779,7 +840,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +852,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +865,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -836,7 +897,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +909,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +922,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -903,7 +964,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +976,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +989,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -965,7 +1026,7 @@ type MachineSnapshot struct {
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1038,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1051,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -1075,7 +1136,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1148,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1161,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -1187,7 +1248,7 @@ type RepairMessage struct {
 
 func (x *RepairMessage) Reset() {
 	*x = RepairMessage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1260,7 @@ func (x *RepairMessage) String() string {
 func (*RepairMessage) ProtoMessage() {}
 
 func (x *RepairMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1273,7 @@ func (x *RepairMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
 func (*RepairMessage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairMessage) GetRecordIndex() uint64 {
@@ -1247,7 +1308,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1320,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1333,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -1302,7 +1363,11 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\bpresence\x18\x04 \x01(\v2\x17.streamjury.v1.PresenceH\x00R\bpresence\x126\n" +
 	"\x06keygen\x18\x05 \x01(\v2\x1c.streamjury.v1.KeygenMessageH\x00R\x06keygen\x12=\n" +
 	"\rstart_lineage\x18\x06 \x01(\v2\x16.streamjury.v1.LineageH\x00R\fstartLineageB\x06\n" +
-	"\x04kind\"\xac\x01\n" +
+	"\x04kind\"\\\n" +
+	"\vAttestation\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xac\x01\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -1405,56 +1470,57 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: streamjury.v1.Entry
-	(*Lineage)(nil),           // 1: streamjury.v1.Lineage
-	(*HistoryHead)(nil),       // 2: streamjury.v1.HistoryHead
-	(*SealRound)(nil),         // 3: streamjury.v1.SealRound
-	(*RevealRound)(nil),       // 4: streamjury.v1.RevealRound
-	(*Presence)(nil),          // 5: streamjury.v1.Presence
-	(*ReportedDowntime)(nil),  // 6: streamjury.v1.ReportedDowntime
-	(*ReportDate)(nil),        // 7: streamjury.v1.ReportDate
-	(*LedgerCheckpoint)(nil),  // 8: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 9: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 10: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 11: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 12: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 13: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 14: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),     // 15: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),        // 16: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 17: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 18: streamjury.v1.KeygenMessage
-	(*Period)(nil),            // 19: streamjury.v1.Period
-	(*TransactionResult)(nil), // 20: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 21: streamjury.v1.Event
-	(*Genesis)(nil),           // 22: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 23: streamjury.v1.BeaconState
+	(*Attestation)(nil),       // 1: streamjury.v1.Attestation
+	(*Lineage)(nil),           // 2: streamjury.v1.Lineage
+	(*HistoryHead)(nil),       // 3: streamjury.v1.HistoryHead
+	(*SealRound)(nil),         // 4: streamjury.v1.SealRound
+	(*RevealRound)(nil),       // 5: streamjury.v1.RevealRound
+	(*Presence)(nil),          // 6: streamjury.v1.Presence
+	(*ReportedDowntime)(nil),  // 7: streamjury.v1.ReportedDowntime
+	(*ReportDate)(nil),        // 8: streamjury.v1.ReportDate
+	(*LedgerCheckpoint)(nil),  // 9: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),     // 10: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),           // 11: streamjury.v1.Outcome
+	(*InclusionProof)(nil),    // 12: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),      // 13: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),   // 14: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),      // 15: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),     // 16: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),        // 17: streamjury.v1.RoundShare
+	(*Transaction)(nil),       // 18: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),     // 19: streamjury.v1.KeygenMessage
+	(*Period)(nil),            // 20: streamjury.v1.Period
+	(*TransactionResult)(nil), // 21: streamjury.v1.TransactionResult
+	(*Event)(nil),             // 22: streamjury.v1.Event
+	(*Genesis)(nil),           // 23: streamjury.v1.Genesis
+	(*BeaconState)(nil),       // 24: streamjury.v1.BeaconState
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	17, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
-	3,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
-	4,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
-	5,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	18, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
-	1,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
-	7,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
-	6,  // 7: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
-	19, // 8: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
-	19, // 9: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
-	20, // 10: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	21, // 11: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	8,  // 12: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	22, // 13: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	8,  // 14: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	23, // 15: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	8,  // 16: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	8,  // 17: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	1,  // 18: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	16, // 19: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	2,  // 20: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	15, // 21: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	18, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	4,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
+	5,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
+	6,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
+	19, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	2,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
+	8,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
+	7,  // 7: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
+	20, // 8: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
+	20, // 9: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
+	21, // 10: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	22, // 11: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	9,  // 12: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	23, // 13: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	9,  // 14: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	24, // 15: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	9,  // 16: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	9,  // 17: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	2,  // 18: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	17, // 19: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	3,  // 20: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	16, // 21: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1486,7 +1552,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

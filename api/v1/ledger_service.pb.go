@@ -383,7 +383,9 @@ type NodeStatus struct {
 	// True while the node cannot write the file that detects an old data directory. No member can then be added.
 	MembershipFileUnwritable bool `protobuf:"varint,17,opt,name=membership_file_unwritable,json=membershipFileUnwritable,proto3" json:"membership_file_unwritable,omitempty"`
 	// The members, and each removed one that takes part until the beacon has a new key.
-	Participants  []*LedgerMember `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
+	Participants []*LedgerMember `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
+	// The members whose entries this node has rejected as forged since it started, by ascending ID.
+	MemberFaults  []*MemberFault `protobuf:"bytes,90,rep,name=member_faults,json=memberFaults,proto3" json:"member_faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +546,74 @@ func (x *NodeStatus) GetParticipants() []*LedgerMember {
 	return nil
 }
 
+func (x *NodeStatus) GetMemberFaults() []*MemberFault {
+	if x != nil {
+		return x.MemberFaults
+	}
+	return nil
+}
+
+type MemberFault struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the proposer is not known.
+	MemberId      uint64 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	LastReason    string `protobuf:"bytes,3,opt,name=last_reason,json=lastReason,proto3" json:"last_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberFault) Reset() {
+	*x = MemberFault{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberFault) ProtoMessage() {}
+
+func (x *MemberFault) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberFault.ProtoReflect.Descriptor instead.
+func (*MemberFault) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MemberFault) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *MemberFault) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *MemberFault) GetLastReason() string {
+	if x != nil {
+		return x.LastReason
+	}
+	return ""
+}
+
 type GetGenesisRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -552,7 +622,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[5]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +634,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[5]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +647,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{6}
 }
 
 type GetNetworkRequest struct {
@@ -588,7 +658,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[6]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +670,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[6]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +683,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{7}
 }
 
 type Network struct {
@@ -632,7 +702,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[7]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +714,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[7]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +727,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Network) GetStatus() *NetworkStatus {
@@ -712,7 +782,7 @@ type GetNetworkStandingRequest struct {
 
 func (x *GetNetworkStandingRequest) Reset() {
 	*x = GetNetworkStandingRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +794,7 @@ func (x *GetNetworkStandingRequest) String() string {
 func (*GetNetworkStandingRequest) ProtoMessage() {}
 
 func (x *GetNetworkStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +807,7 @@ func (x *GetNetworkStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkStandingRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetNetworkStandingRequest) GetSponsorId() uint32 {
@@ -760,7 +830,7 @@ type QuoteStreamsRequest struct {
 
 func (x *QuoteStreamsRequest) Reset() {
 	*x = QuoteStreamsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +842,7 @@ func (x *QuoteStreamsRequest) String() string {
 func (*QuoteStreamsRequest) ProtoMessage() {}
 
 func (x *QuoteStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +855,7 @@ func (x *QuoteStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteStreamsRequest.ProtoReflect.Descriptor instead.
 func (*QuoteStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuoteStreamsRequest) GetSponsorKey() []byte {
@@ -820,7 +890,7 @@ type StreamQuote struct {
 
 func (x *StreamQuote) Reset() {
 	*x = StreamQuote{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +902,7 @@ func (x *StreamQuote) String() string {
 func (*StreamQuote) ProtoMessage() {}
 
 func (x *StreamQuote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +915,7 @@ func (x *StreamQuote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamQuote.ProtoReflect.Descriptor instead.
 func (*StreamQuote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamQuote) GetRegistrationFee() uint64 {
@@ -871,7 +941,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +953,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +966,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAccountRequest) GetKey() []byte {
@@ -920,7 +990,7 @@ type GetSponsorRequest struct {
 
 func (x *GetSponsorRequest) Reset() {
 	*x = GetSponsorRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1002,7 @@ func (x *GetSponsorRequest) String() string {
 func (*GetSponsorRequest) ProtoMessage() {}
 
 func (x *GetSponsorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1015,7 @@ func (x *GetSponsorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSponsorRequest.ProtoReflect.Descriptor instead.
 func (*GetSponsorRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetSponsorRequest) GetSelector() isGetSponsorRequest_Selector {
@@ -1014,7 +1084,7 @@ type GetKeyEscrowRequest struct {
 
 func (x *GetKeyEscrowRequest) Reset() {
 	*x = GetKeyEscrowRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1096,7 @@ func (x *GetKeyEscrowRequest) String() string {
 func (*GetKeyEscrowRequest) ProtoMessage() {}
 
 func (x *GetKeyEscrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1109,7 @@ func (x *GetKeyEscrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyEscrowRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyEscrowRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetKeyEscrowRequest) GetSponsorId() uint32 {
@@ -1062,7 +1132,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1144,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1157,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetSize() uint32 {
@@ -1113,7 +1183,7 @@ type ListSponsorsRequest struct {
 
 func (x *ListSponsorsRequest) Reset() {
 	*x = ListSponsorsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1195,7 @@ func (x *ListSponsorsRequest) String() string {
 func (*ListSponsorsRequest) ProtoMessage() {}
 
 func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1208,7 @@ func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsRequest.ProtoReflect.Descriptor instead.
 func (*ListSponsorsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListSponsorsRequest) GetPage() *Page {
@@ -1159,7 +1229,7 @@ type ListSponsorsResponse struct {
 
 func (x *ListSponsorsResponse) Reset() {
 	*x = ListSponsorsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1241,7 @@ func (x *ListSponsorsResponse) String() string {
 func (*ListSponsorsResponse) ProtoMessage() {}
 
 func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1254,7 @@ func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsResponse.ProtoReflect.Descriptor instead.
 func (*ListSponsorsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSponsorsResponse) GetSponsors() []*Sponsor {
@@ -1214,7 +1284,7 @@ type GetRelayRequest struct {
 
 func (x *GetRelayRequest) Reset() {
 	*x = GetRelayRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1296,7 @@ func (x *GetRelayRequest) String() string {
 func (*GetRelayRequest) ProtoMessage() {}
 
 func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1309,7 @@ func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayRequest.ProtoReflect.Descriptor instead.
 func (*GetRelayRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRelayRequest) GetSelector() isGetRelayRequest_Selector {
@@ -1297,7 +1367,7 @@ type ListRelaysRequest struct {
 
 func (x *ListRelaysRequest) Reset() {
 	*x = ListRelaysRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1379,7 @@ func (x *ListRelaysRequest) String() string {
 func (*ListRelaysRequest) ProtoMessage() {}
 
 func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1392,7 @@ func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysRequest.ProtoReflect.Descriptor instead.
 func (*ListRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRelaysRequest) GetPage() *Page {
@@ -1372,7 +1442,7 @@ type ListRelaysResponse struct {
 
 func (x *ListRelaysResponse) Reset() {
 	*x = ListRelaysResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1454,7 @@ func (x *ListRelaysResponse) String() string {
 func (*ListRelaysResponse) ProtoMessage() {}
 
 func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1467,7 @@ func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysResponse.ProtoReflect.Descriptor instead.
 func (*ListRelaysResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRelaysResponse) GetRelays() []*Relay {
@@ -1434,7 +1504,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1516,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1529,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStreamRequest) GetId() uint32 {
@@ -1503,7 +1573,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1585,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1598,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListStreamsRequest) GetPage() *Page {
@@ -1605,7 +1675,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1687,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1700,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -1663,7 +1733,7 @@ type GetAuditTargetRequest struct {
 
 func (x *GetAuditTargetRequest) Reset() {
 	*x = GetAuditTargetRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1745,7 @@ func (x *GetAuditTargetRequest) String() string {
 func (*GetAuditTargetRequest) ProtoMessage() {}
 
 func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1758,7 @@ func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditTargetRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditTargetRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetAuditTargetRequest) GetRelayId() uint32 {
@@ -1707,7 +1777,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1789,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1802,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetCaseRequest) GetId() uint64 {
@@ -1758,7 +1828,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1840,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1853,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -1833,7 +1903,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1915,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1928,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -1894,7 +1964,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1976,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1989,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -1948,7 +2018,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2030,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2043,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SearchResponse) GetRelays() []*Relay {
@@ -2013,7 +2083,7 @@ type GetMembershipRequest struct {
 
 func (x *GetMembershipRequest) Reset() {
 	*x = GetMembershipRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2095,7 @@ func (x *GetMembershipRequest) String() string {
 func (*GetMembershipRequest) ProtoMessage() {}
 
 func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2108,7 @@ func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
 func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetMembershipRequest) GetEpoch() uint64 {
@@ -2059,7 +2129,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2141,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2154,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetSettlementRequest) GetEpoch() uint64 {
@@ -2112,7 +2182,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2194,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2207,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EpochRange) GetFirstEpoch() uint64 {
@@ -2164,7 +2234,7 @@ type ListEpochSummariesRequest struct {
 
 func (x *ListEpochSummariesRequest) Reset() {
 	*x = ListEpochSummariesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2246,7 @@ func (x *ListEpochSummariesRequest) String() string {
 func (*ListEpochSummariesRequest) ProtoMessage() {}
 
 func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2259,7 @@ func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListEpochSummariesRequest) GetPage() *Page {
@@ -2233,7 +2303,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2315,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2328,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -2370,7 +2440,7 @@ type ListEpochSummariesResponse struct {
 
 func (x *ListEpochSummariesResponse) Reset() {
 	*x = ListEpochSummariesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2452,7 @@ func (x *ListEpochSummariesResponse) String() string {
 func (*ListEpochSummariesResponse) ProtoMessage() {}
 
 func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2465,7 @@ func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEpochSummariesResponse) GetSummaries() []*EpochSummary {
@@ -2426,7 +2496,7 @@ type ListEarningsRequest struct {
 
 func (x *ListEarningsRequest) Reset() {
 	*x = ListEarningsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2508,7 @@ func (x *ListEarningsRequest) String() string {
 func (*ListEarningsRequest) ProtoMessage() {}
 
 func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2521,7 @@ func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsRequest.ProtoReflect.Descriptor instead.
 func (*ListEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEarningsRequest) GetPage() *Page {
@@ -2524,7 +2594,7 @@ type Earning struct {
 
 func (x *Earning) Reset() {
 	*x = Earning{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2606,7 @@ func (x *Earning) String() string {
 func (*Earning) ProtoMessage() {}
 
 func (x *Earning) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2619,7 @@ func (x *Earning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earning.ProtoReflect.Descriptor instead.
 func (*Earning) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Earning) GetEpoch() uint64 {
@@ -2682,7 +2752,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2764,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2777,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -2737,7 +2807,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2819,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2832,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -2805,7 +2875,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2887,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2900,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -2865,7 +2935,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2947,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2960,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -2924,7 +2994,7 @@ type StatementColumns struct {
 
 func (x *StatementColumns) Reset() {
 	*x = StatementColumns{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3006,7 @@ func (x *StatementColumns) String() string {
 func (*StatementColumns) ProtoMessage() {}
 
 func (x *StatementColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3019,7 @@ func (x *StatementColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
 func (*StatementColumns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatementColumns) GetEpochs() []uint64 {
@@ -3019,7 +3089,7 @@ type GetAccountStatementRequest struct {
 
 func (x *GetAccountStatementRequest) Reset() {
 	*x = GetAccountStatementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3101,7 @@ func (x *GetAccountStatementRequest) String() string {
 func (*GetAccountStatementRequest) ProtoMessage() {}
 
 func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3114,7 @@ func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetAccountStatementRequest) GetKey() []byte {
@@ -3075,7 +3145,7 @@ type ListMovementsRequest struct {
 
 func (x *ListMovementsRequest) Reset() {
 	*x = ListMovementsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3157,7 @@ func (x *ListMovementsRequest) String() string {
 func (*ListMovementsRequest) ProtoMessage() {}
 
 func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3170,7 @@ func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
 func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListMovementsRequest) GetPage() *Page {
@@ -3142,7 +3212,7 @@ type ListMovementsResponse struct {
 
 func (x *ListMovementsResponse) Reset() {
 	*x = ListMovementsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3224,7 @@ func (x *ListMovementsResponse) String() string {
 func (*ListMovementsResponse) ProtoMessage() {}
 
 func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3237,7 @@ func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
 func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
@@ -3199,7 +3269,7 @@ type ListRelayQualityRequest struct {
 
 func (x *ListRelayQualityRequest) Reset() {
 	*x = ListRelayQualityRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3281,7 @@ func (x *ListRelayQualityRequest) String() string {
 func (*ListRelayQualityRequest) ProtoMessage() {}
 
 func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3294,7 @@ func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListRelayQualityRequest) GetPage() *Page {
@@ -3265,7 +3335,7 @@ type ListRelayQualityResponse struct {
 
 func (x *ListRelayQualityResponse) Reset() {
 	*x = ListRelayQualityResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3347,7 @@ func (x *ListRelayQualityResponse) String() string {
 func (*ListRelayQualityResponse) ProtoMessage() {}
 
 func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3360,7 @@ func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
@@ -3315,7 +3385,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3397,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3410,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 type GetInclusionProofRequest struct {
@@ -3352,7 +3422,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3434,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3447,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -3395,7 +3465,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3477,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3490,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 type ExportRequest struct {
@@ -3431,7 +3501,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3513,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3526,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 // FileChunk is the next part of a file.
@@ -3469,7 +3539,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3551,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3564,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -3523,7 +3593,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3605,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3618,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -3644,7 +3714,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3726,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3739,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -3720,7 +3790,7 @@ type InterruptedUpdate struct {
 
 func (x *InterruptedUpdate) Reset() {
 	*x = InterruptedUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3802,7 @@ func (x *InterruptedUpdate) String() string {
 func (*InterruptedUpdate) ProtoMessage() {}
 
 func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3815,7 @@ func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterruptedUpdate.ProtoReflect.Descriptor instead.
 func (*InterruptedUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *InterruptedUpdate) GetVersion() uint64 {
@@ -3808,7 +3878,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3890,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3903,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -3944,7 +4014,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4026,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4039,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -3998,7 +4068,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4080,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4093,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -4052,7 +4122,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4134,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4147,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -4106,7 +4176,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4188,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4201,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
@@ -4168,7 +4238,7 @@ type RelayUptime struct {
 
 func (x *RelayUptime) Reset() {
 	*x = RelayUptime{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4250,7 @@ func (x *RelayUptime) String() string {
 func (*RelayUptime) ProtoMessage() {}
 
 func (x *RelayUptime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4263,7 @@ func (x *RelayUptime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayUptime.ProtoReflect.Descriptor instead.
 func (*RelayUptime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RelayUptime) GetUptimeMs() int64 {
@@ -4243,7 +4313,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4325,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4338,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4299,7 +4369,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12#\n" +
 	"\ris_unrecorded\x18\x03 \x01(\bR\fisUnrecorded\"@\n" +
 	"\x14GetNodeStatusRequest\x12(\n" +
-	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xe5\x05\n" +
+	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xa6\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
@@ -4323,7 +4393,13 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0fhistory_damaged\x18\x0f \x01(\bR\x0ehistoryDamaged\x12\x14\n" +
 	"\x05voter\x18\x10 \x01(\bR\x05voter\x12<\n" +
 	"\x1amembership_file_unwritable\x18\x11 \x01(\bR\x18membershipFileUnwritable\x12?\n" +
-	"\fparticipants\x18\x12 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\fparticipants\"\x13\n" +
+	"\fparticipants\x18\x12 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\fparticipants\x12?\n" +
+	"\rmember_faults\x18Z \x03(\v2\x1a.streamjury.v1.MemberFaultR\fmemberFaults\"a\n" +
+	"\vMemberFault\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
+	"\vlast_reason\x18\x03 \x01(\tR\n" +
+	"lastReason\"\x13\n" +
 	"\x11GetGenesisRequest\"\x13\n" +
 	"\x11GetNetworkRequest\"\xa5\x02\n" +
 	"\aNetwork\x124\n" +
@@ -4685,7 +4761,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4694,241 +4770,243 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*Acknowledgement)(nil),            // 4: streamjury.v1.Acknowledgement
 	(*GetNodeStatusRequest)(nil),       // 5: streamjury.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 6: streamjury.v1.NodeStatus
-	(*GetGenesisRequest)(nil),          // 7: streamjury.v1.GetGenesisRequest
-	(*GetNetworkRequest)(nil),          // 8: streamjury.v1.GetNetworkRequest
-	(*Network)(nil),                    // 9: streamjury.v1.Network
-	(*GetNetworkStandingRequest)(nil),  // 10: streamjury.v1.GetNetworkStandingRequest
-	(*QuoteStreamsRequest)(nil),        // 11: streamjury.v1.QuoteStreamsRequest
-	(*StreamQuote)(nil),                // 12: streamjury.v1.StreamQuote
-	(*GetAccountRequest)(nil),          // 13: streamjury.v1.GetAccountRequest
-	(*GetSponsorRequest)(nil),          // 14: streamjury.v1.GetSponsorRequest
-	(*GetKeyEscrowRequest)(nil),        // 15: streamjury.v1.GetKeyEscrowRequest
-	(*Page)(nil),                       // 16: streamjury.v1.Page
-	(*ListSponsorsRequest)(nil),        // 17: streamjury.v1.ListSponsorsRequest
-	(*ListSponsorsResponse)(nil),       // 18: streamjury.v1.ListSponsorsResponse
-	(*GetRelayRequest)(nil),            // 19: streamjury.v1.GetRelayRequest
-	(*ListRelaysRequest)(nil),          // 20: streamjury.v1.ListRelaysRequest
-	(*ListRelaysResponse)(nil),         // 21: streamjury.v1.ListRelaysResponse
-	(*GetStreamRequest)(nil),           // 22: streamjury.v1.GetStreamRequest
-	(*ListStreamsRequest)(nil),         // 23: streamjury.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 24: streamjury.v1.ListStreamsResponse
-	(*GetAuditTargetRequest)(nil),      // 25: streamjury.v1.GetAuditTargetRequest
-	(*GetCaseRequest)(nil),             // 26: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 27: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 28: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 29: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 30: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 31: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 32: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 33: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 34: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 35: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 36: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 37: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 38: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 39: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 40: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 41: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 42: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 43: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 44: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 45: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 46: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 47: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 48: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 49: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 50: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 51: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 52: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 53: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 54: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 55: streamjury.v1.WatchRequest
-	(*InterruptedUpdate)(nil),          // 56: streamjury.v1.InterruptedUpdate
-	(*WatchUpdate)(nil),                // 57: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 58: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 59: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 60: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 61: streamjury.v1.KeepAliveRequest
-	(*RelayUptime)(nil),                // 62: streamjury.v1.RelayUptime
-	(*KeepAliveResponse)(nil),          // 63: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 64: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 65: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 66: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 67: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 68: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 69: streamjury.v1.LedgerMember
-	(*Parameters)(nil),                 // 70: streamjury.v1.Parameters
-	(*Sponsor)(nil),                    // 71: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 72: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 73: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 74: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 75: streamjury.v1.Stream
-	(Verdict)(0),                       // 76: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 77: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 78: streamjury.v1.Case
-	(*Payment)(nil),                    // 79: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 80: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 81: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 82: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 83: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 84: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 85: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 86: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 87: streamjury.v1.Event
-	(*Genesis)(nil),                    // 88: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 89: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 90: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 91: streamjury.v1.KeyEscrow
-	(*AuditTarget)(nil),                // 92: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 93: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 94: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 95: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 96: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 97: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 98: streamjury.v1.InclusionProof
+	(*MemberFault)(nil),                // 7: streamjury.v1.MemberFault
+	(*GetGenesisRequest)(nil),          // 8: streamjury.v1.GetGenesisRequest
+	(*GetNetworkRequest)(nil),          // 9: streamjury.v1.GetNetworkRequest
+	(*Network)(nil),                    // 10: streamjury.v1.Network
+	(*GetNetworkStandingRequest)(nil),  // 11: streamjury.v1.GetNetworkStandingRequest
+	(*QuoteStreamsRequest)(nil),        // 12: streamjury.v1.QuoteStreamsRequest
+	(*StreamQuote)(nil),                // 13: streamjury.v1.StreamQuote
+	(*GetAccountRequest)(nil),          // 14: streamjury.v1.GetAccountRequest
+	(*GetSponsorRequest)(nil),          // 15: streamjury.v1.GetSponsorRequest
+	(*GetKeyEscrowRequest)(nil),        // 16: streamjury.v1.GetKeyEscrowRequest
+	(*Page)(nil),                       // 17: streamjury.v1.Page
+	(*ListSponsorsRequest)(nil),        // 18: streamjury.v1.ListSponsorsRequest
+	(*ListSponsorsResponse)(nil),       // 19: streamjury.v1.ListSponsorsResponse
+	(*GetRelayRequest)(nil),            // 20: streamjury.v1.GetRelayRequest
+	(*ListRelaysRequest)(nil),          // 21: streamjury.v1.ListRelaysRequest
+	(*ListRelaysResponse)(nil),         // 22: streamjury.v1.ListRelaysResponse
+	(*GetStreamRequest)(nil),           // 23: streamjury.v1.GetStreamRequest
+	(*ListStreamsRequest)(nil),         // 24: streamjury.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 25: streamjury.v1.ListStreamsResponse
+	(*GetAuditTargetRequest)(nil),      // 26: streamjury.v1.GetAuditTargetRequest
+	(*GetCaseRequest)(nil),             // 27: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 28: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 29: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 30: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 31: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 32: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 33: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 34: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 35: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 36: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 37: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 38: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 39: streamjury.v1.Earning
+	(*ListEarningsResponse)(nil),       // 40: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 41: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 42: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 43: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 44: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 45: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 46: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 47: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 48: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 49: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 50: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 51: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 52: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 53: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 54: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 55: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 56: streamjury.v1.WatchRequest
+	(*InterruptedUpdate)(nil),          // 57: streamjury.v1.InterruptedUpdate
+	(*WatchUpdate)(nil),                // 58: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 59: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 60: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 61: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 62: streamjury.v1.KeepAliveRequest
+	(*RelayUptime)(nil),                // 63: streamjury.v1.RelayUptime
+	(*KeepAliveResponse)(nil),          // 64: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 65: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 66: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 67: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 68: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 69: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 70: streamjury.v1.LedgerMember
+	(*Parameters)(nil),                 // 71: streamjury.v1.Parameters
+	(*Sponsor)(nil),                    // 72: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 73: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 74: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 75: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 76: streamjury.v1.Stream
+	(Verdict)(0),                       // 77: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 78: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 79: streamjury.v1.Case
+	(*Payment)(nil),                    // 80: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 81: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 82: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 83: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 84: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 85: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 86: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 87: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 88: streamjury.v1.Event
+	(*Genesis)(nil),                    // 89: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 90: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 91: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 92: streamjury.v1.KeyEscrow
+	(*AuditTarget)(nil),                // 93: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 94: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 95: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 96: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 97: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 98: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 99: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	65,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	65,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	66,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	67,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	68,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	69,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	66,  // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	70,  // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	69,  // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	67,  // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	65,  // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	16,  // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	71,  // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	16,  // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	72,  // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,   // 16: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	73,  // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	16,  // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	74,  // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,   // 20: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	75,  // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	16,  // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	76,  // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	77,  // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	78,  // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	73,  // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	75,  // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	71,  // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	78,  // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	16,  // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	33,  // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	66,  // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	35,  // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	16,  // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	33,  // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	79,  // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	80,  // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	76,  // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	38,  // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	16,  // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	33,  // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	81,  // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	41,  // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	82,  // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	16,  // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	82,  // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	83,  // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	16,  // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	33,  // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	84,  // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	85,  // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	54,  // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	56,  // 53: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	66,  // 54: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	69,  // 55: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	73,  // 56: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	71,  // 57: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	86,  // 58: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	78,  // 59: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	58,  // 60: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	87,  // 61: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	62,  // 62: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
-	82,  // 63: streamjury.v1.RelayUptime.earlier_uptimes:type_name -> streamjury.v1.Period
-	2,   // 64: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 65: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,   // 66: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,   // 67: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10,  // 68: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11,  // 69: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	13,  // 70: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	14,  // 71: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	15,  // 72: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	17,  // 73: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	19,  // 74: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	20,  // 75: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	22,  // 76: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	22,  // 77: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 78: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	25,  // 79: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	26,  // 80: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	26,  // 81: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 82: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	29,  // 83: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	31,  // 84: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	32,  // 85: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	34,  // 86: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	37,  // 87: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	40,  // 88: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	40,  // 89: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	44,  // 90: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	45,  // 91: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	47,  // 92: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	49,  // 93: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	50,  // 94: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	51,  // 95: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	52,  // 96: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	55,  // 97: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	59,  // 98: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	61,  // 99: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 100: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 101: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	88,  // 102: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,   // 103: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	89,  // 104: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	12,  // 105: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	90,  // 106: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	71,  // 107: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	91,  // 108: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	18,  // 109: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	73,  // 110: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	21,  // 111: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	75,  // 112: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	86,  // 113: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	24,  // 114: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	92,  // 115: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	78,  // 116: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	93,  // 117: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	28,  // 118: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	30,  // 119: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	94,  // 120: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	95,  // 121: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	36,  // 122: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	39,  // 123: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	42,  // 124: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	43,  // 125: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	96,  // 126: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	46,  // 127: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	48,  // 128: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	97,  // 129: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	98,  // 130: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	53,  // 131: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	53,  // 132: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	57,  // 133: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	60,  // 134: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	63,  // 135: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	100, // [100:136] is the sub-list for method output_type
-	64,  // [64:100] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	66,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	67,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	68,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	69,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	70,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
+	67,  // 8: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	71,  // 9: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	70,  // 10: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	68,  // 11: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	66,  // 12: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	17,  // 13: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	72,  // 14: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	17,  // 15: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	73,  // 16: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,   // 17: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	74,  // 18: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	17,  // 19: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	75,  // 20: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,   // 21: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	76,  // 22: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	17,  // 23: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	77,  // 24: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	78,  // 25: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	79,  // 26: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	74,  // 27: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	76,  // 28: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	72,  // 29: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	79,  // 30: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	17,  // 31: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	34,  // 32: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	67,  // 33: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	36,  // 34: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	17,  // 35: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	34,  // 36: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	80,  // 37: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	81,  // 38: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	77,  // 39: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	39,  // 40: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	17,  // 41: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	34,  // 42: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	82,  // 43: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	42,  // 44: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	83,  // 45: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	17,  // 46: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	83,  // 47: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	84,  // 48: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	17,  // 49: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	34,  // 50: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	85,  // 51: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	86,  // 52: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	55,  // 53: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	57,  // 54: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	67,  // 55: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	70,  // 56: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	74,  // 57: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	72,  // 58: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	87,  // 59: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	79,  // 60: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	59,  // 61: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	88,  // 62: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	63,  // 63: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
+	83,  // 64: streamjury.v1.RelayUptime.earlier_uptimes:type_name -> streamjury.v1.Period
+	2,   // 65: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 66: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 67: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 68: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 69: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 70: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 71: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 72: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 73: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 74: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 75: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 76: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 77: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 78: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	24,  // 79: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 80: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 81: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 82: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	28,  // 83: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	30,  // 84: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	32,  // 85: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	33,  // 86: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	35,  // 87: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	38,  // 88: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	41,  // 89: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	41,  // 90: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 91: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	46,  // 92: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	48,  // 93: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	50,  // 94: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	51,  // 95: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	52,  // 96: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	53,  // 97: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	56,  // 98: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	60,  // 99: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	62,  // 100: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 101: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 102: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	89,  // 103: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 104: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	90,  // 105: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 106: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	91,  // 107: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	72,  // 108: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	92,  // 109: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 110: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	74,  // 111: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 112: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	76,  // 113: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	87,  // 114: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	25,  // 115: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	93,  // 116: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	79,  // 117: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	94,  // 118: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	29,  // 119: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	31,  // 120: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	95,  // 121: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	96,  // 122: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	37,  // 123: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	40,  // 124: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	43,  // 125: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	44,  // 126: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	97,  // 127: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	47,  // 128: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	49,  // 129: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	98,  // 130: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	99,  // 131: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	54,  // 132: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	54,  // 133: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	58,  // 134: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	61,  // 135: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	64,  // 136: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	101, // [101:137] is the sub-list for method output_type
+	65,  // [65:101] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -4943,16 +5021,16 @@ func file_streamjury_v1_ledger_service_proto_init() {
 	file_streamjury_v1_genesis_proto_init()
 	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_transaction_proto_init()
-	file_streamjury_v1_ledger_service_proto_msgTypes[12].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[13].OneofWrappers = []any{
 		(*GetSponsorRequest_Id)(nil),
 		(*GetSponsorRequest_Key)(nil),
 		(*GetSponsorRequest_Name)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[17].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[18].OneofWrappers = []any{
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[52].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[53].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -4963,7 +5041,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

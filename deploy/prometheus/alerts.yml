@@ -23,6 +23,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} sees no new beacon round, so no jury is drawn and no vacancy is filled."
+      - alert: LedgerMemberLies
+        expr: streamjury_ledger_forged_batches_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} rejected a forged entry of member {{ $labels.member }}. Remove that member if most nodes agree."
       - alert: LedgerHistoryDamaged
         expr: streamjury_ledger_history_damaged == 1
         for: 30m

@@ -20,6 +20,9 @@ const keygenDomain identity.Domain = "keygen"
 // ErrObsoleteStep reports a key generation step that is a duplicate, or that arrived after its phase ended.
 var ErrObsoleteStep = errors.New("key generation step is obsolete")
 
+// ErrForgedStep reports a key generation step that its member did not sign.
+var ErrForgedStep = errors.New("has an invalid signature")
+
 // ApplyKeygen returns the state after message, or an error when message changes nothing.
 func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessage) (*apiv1.BeaconState, error) {
 	step := &apiv1.KeygenStep{}
@@ -36,7 +39,7 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 	}
 	nodeKey, err := identity.NewPublicKey(sharing.Holders[senderIndex].NodeKey)
 	if err != nil || !nodeKey.Verify(keygenDomain, s.network, message.Step, message.Signature) {
-		return nil, fmt.Errorf("key generation step of member %d has an invalid signature", message.MemberId)
+		return nil, fmt.Errorf("key generation step of member %d %w", message.MemberId, ErrForgedStep)
 	}
 	if sharing.IsProven && !bytes.Equal(step.TranscriptHash, hashTranscript(sharing, step)) {
 		return nil, fmt.Errorf("key generation step of member %d was made for other holders or deals than those of session %d",

@@ -44,6 +44,15 @@ func (s Scheme) Verify(publicKey []byte, signed SignedMessage) error {
 	return nil
 }
 
+// VerifyCheckpoint returns an error unless the key that checkpoint names signed it. The caller must trust that key.
+func (s Scheme) VerifyCheckpoint(checkpoint *apiv1.LedgerCheckpoint) error {
+	if err := s.Verify(checkpoint.GetPublicKey(), SignedMessage{Message: s.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.GetSignature()}); err != nil {
+		return fmt.Errorf("the signature of round %d does not cover its %d records with root %x: %w",
+			checkpoint.GetRound(), checkpoint.GetRecordCount(), checkpoint.GetRootHash(), err)
+	}
+	return nil
+}
+
 // VerifyBatch returns the index and error of the first invalid signature, or a nil error. A valid batch costs one
 // pairing check of a random linear combination, which an invalid batch passes with probability 2^-64 if the signers
 // cannot predict random.
@@ -109,7 +118,7 @@ func (s Scheme) CombineShares(sharing *apiv1.KeySharing, message []byte, shareBy
 			shares = append(shares, &share.PubShare{I: index, V: point})
 		}
 	}
-	// Members do not lie, so one check of the result normally replaces a check of each share.
+	// One check of the result normally replaces a check of each share.
 	hashed := s.curve.HashToPoint(message)
 	signature, isValid := s.interpolateSignature(polynomial, hashed, shares)
 	if !isValid {

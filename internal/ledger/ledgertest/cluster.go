@@ -44,6 +44,8 @@ type Config struct {
 	AdjustGenesis func(*apiv1.Genesis)
 	// AdjustNode may modify a node's configuration before each of its starts.
 	AdjustNode func(protocol.ReplicaID, *node.Config)
+	// RunNode defaults to node.Run.
+	RunNode func(context.Context, node.Config) error
 }
 
 // Cluster is a running ledger, which ends with its test. Call its methods from the test's goroutine.
@@ -73,6 +75,9 @@ type clusterNode struct {
 // Start returns once every node serves and the beacon has revealed a round. The network is not launched.
 func Start(t testing.TB, config Config) *Cluster {
 	t.Helper()
+	if config.RunNode == nil {
+		config.RunNode = node.Run
+	}
 	c := &Cluster{t: t, config: config, AdminKey: identity.GenerateKey(), network: newNetwork(), nodes: map[protocol.ReplicaID]*clusterNode{}}
 	c.Genesis = &apiv1.Genesis{
 		FormatVersion: genesis.FormatVersion,
@@ -187,7 +192,7 @@ func (c *Cluster) StartNode(id protocol.ReplicaID) {
 	var running sync.WaitGroup
 	var err error
 	running.Go(func() {
-		if err = node.Run(ctx, config); err != nil {
+		if err = c.config.RunNode(ctx, config); err != nil {
 			config.Logger.Error("node stopped", "error", err)
 			started.hasFailed.Store(true)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/attestation"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -25,10 +26,13 @@ const (
 // View is the part of a Machine that a Driver needs. It must reflect applied entries only: the driver signs a
 // round as soon as a View lists it.
 type View struct {
+	Scope               attestation.Scope
 	BeaconState         *apiv1.BeaconState
 	UnsignedCheckpoints []*apiv1.LedgerCheckpoint
-	SealedRound         protocol.Round
-	Time                protocol.Timestamp
+	// IgnoredReveal, unless nil, says why a reveal of the oldest unsigned round was ignored.
+	IgnoredReveal error
+	SealedRound   protocol.Round
+	Time          protocol.Timestamp
 	// NextEpochEnd is 0 until the network is launched.
 	NextEpochEnd protocol.Timestamp
 }

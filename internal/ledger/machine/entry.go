@@ -19,30 +19,7 @@ type Entry struct {
 
 // DecodeEntry parses encoded and retains it. It needs no state, so it can run ahead of Machine.ApplyDecoded.
 func DecodeEntry(encoded []byte) (Entry, error) {
-	return decodeEntryInto(new(apiv1.Entry), encoded)
-}
-
-// entryDecoder reuses the envelope of a transaction, which is most of what decoding a small one allocates.
-type entryDecoder struct {
-	message  apiv1.Entry
-	kind     apiv1.Entry_Transaction
-	envelope apiv1.Transaction
-}
-
-var transactionTag = EncodeTransaction(new(apiv1.Transaction))[0]
-
-// decodeEntry is DecodeEntry with a result that is valid until the next call.
-func (d *entryDecoder) decodeEntry(encoded []byte) (Entry, error) {
-	if len(encoded) == 0 || encoded[0] != transactionTag {
-		return DecodeEntry(encoded)
-	}
-	d.envelope = apiv1.Transaction{Body: d.envelope.Body[:0], SignerKey: d.envelope.SignerKey[:0], Signature: d.envelope.Signature[:0]}
-	d.kind.Transaction, d.message = &d.envelope, apiv1.Entry{Kind: &d.kind}
-	return decodeEntryInto(&d.message, encoded)
-}
-
-func decodeEntryInto(message *apiv1.Entry, encoded []byte) (Entry, error) {
-	entry := Entry{Encoded: encoded, Message: message}
+	entry := Entry{Encoded: encoded, Message: new(apiv1.Entry)}
 	err := entry.Message.UnmarshalVT(encoded)
 	if err != nil {
 		return Entry{}, fmt.Errorf("decode entry: %w", err)
@@ -53,7 +30,7 @@ func decodeEntryInto(message *apiv1.Entry, encoded []byte) (Entry, error) {
 	return entry, err
 }
 
-// EncodeTransaction returns the entry for a transaction whose signature the caller has checked.
+// EncodeTransaction returns the entry for a transaction.
 func EncodeTransaction(signed *apiv1.Transaction) []byte {
 	return encodeMessage(&apiv1.Entry{Kind: &apiv1.Entry_Transaction{Transaction: signed}})
 }

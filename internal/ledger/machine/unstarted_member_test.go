@@ -81,9 +81,11 @@ func TestLostMemberKeepsNoReplacementOutOfTheBeaconAfterARestore(t *testing.T) {
 	c := newCluster(t, 5, beacontest.InsecureCurve{})
 	c.advanceTime(2 * time.Second)
 	c.drivers[3], c.drivers[4], c.drivers[5] = nil, nil, nil
-	c.applyEntry(machine.EncodeLineage(&apiv1.Lineage{
+	restore, err := machine.DecodeEntry(machine.EncodeLineage(&apiv1.Lineage{
 		Id: 1, Name: "restored", FirstRecordIndex: c.machine.GetRecordCount(), StartedAtMs: 1, NewKeyHolderIds: []uint64{1, 2},
 	}))
+	require.NoError(t, err)
+	require.NoError(t, c.machine.ApplyDecoded(restore).Ignored)
 	for id := 6; id <= 7; id++ {
 		c.advanceTime(2 * time.Second)
 		c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(id), RemoveId: uint64(id - 3)}))

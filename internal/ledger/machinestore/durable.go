@@ -41,6 +41,7 @@ type Machine struct {
 	// membersSource is the beacon state that members was computed from.
 	membersSource     *apiv1.BeaconState
 	unverifiedReveals []reveal
+	recorded          recordedEntries
 }
 
 // reveal is a signed checkpoint, and the index of the record that holds its signature.
@@ -78,19 +79,55 @@ func (m *Machine) GetHistory() *historystore.Store { return m.store }
 
 // Apply implements replica.StateMachine. Each result is a machine.Applied.
 func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
-	results := make([]any, len(commands))
-	for index, command := range commands {
-		previousCheckpoint := m.machine.GetCheckpoint()
-		applied := m.machine.Apply(command)
-		if err := m.storeApplied(&applied, previousCheckpoint); err != nil {
+	return m.ApplyBatch(m.CheckBatch(commands))
+}
+
+// Batch is the commands of one log entry, after the checks that need no state.
+type Batch struct {
+	proposals []machine.Proposal
+	// unrecorded is nil where an earlier run recorded the command.
+	commands, unrecorded [][]byte
+}
+
+// CheckBatch is the part of Apply that may run beside reads.
+func (m *Machine) CheckBatch(commands [][]byte) Batch {
+	unrecorded := m.recorded.takeCommands(commands)
+	return Batch{proposals: machine.CheckProposals(m.machine.GetState().GetNetworkID(), unrecorded), commands: commands, unrecorded: unrecorded}
+}
+
+// ApplyBatch is the rest of Apply.
+func (m *Machine) ApplyBatch(batch Batch) (results []any, err error) {
+	results = make([]any, len(batch.commands))
+	for index, command := range batch.commands {
+		if len(batch.unrecorded[index]) < len(command) {
+			results[index], err = m.ApplyUnchecked(command)
+		} else {
+			results[index], err = m.applyProposal(batch.proposals[index])
+		}
+		if err != nil {
 			return nil, err
 		}
-		results[index] = applied
 	}
 	return results, nil
 }
 
-// storeApplied follows each entry. previousCheckpoint is the machine's before that entry.
+func (m *Machine) applyProposal(proposal machine.Proposal) (machine.Applied, error) {
+	applied := m.machine.ApplyProposal(proposal)
+	return applied, m.storeApplied(&applied, m.machine.GetCheckpoint())
+}
+
+// ApplyUnchecked applies an entry that comes from this node or its administrator. Verify checks a reveal afterwards.
+func (m *Machine) ApplyUnchecked(encoded []byte) (machine.Applied, error) {
+	entry, err := machine.DecodeEntry(encoded)
+	if err != nil {
+		return machine.Applied{}, err
+	}
+	previousCheckpoint := m.machine.GetCheckpoint()
+	applied := m.machine.ApplyDecoded(entry)
+	return applied, m.storeApplied(&applied, previousCheckpoint)
+}
+
+// storeApplied follows each entry. Verify checks the machine's checkpoint unless it is previousCheckpoint.
 func (m *Machine) storeApplied(applied *machine.Applied, previousCheckpoint *apiv1.LedgerCheckpoint) error {
 	if checkpoint := m.machine.GetCheckpoint(); checkpoint != previousCheckpoint {
 		// The signers of checkpoint have verified the reveals that it covers, so a long replay needs few pairings.
@@ -115,10 +152,8 @@ func (m *Machine) Verify() error {
 }
 
 func verifyCheckpoint(scheme beacon.Scheme, checkpoint *apiv1.LedgerCheckpoint) error {
-	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
-	if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
-		return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
-			history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
+	if err := scheme.VerifyCheckpoint(checkpoint); err != nil {
+		return fmt.Errorf("%w: %w", history.ErrDiverged, err)
 	}
 	return nil
 }
@@ -150,12 +185,13 @@ func (m *Machine) Reset() error {
 	if err != nil {
 		return err
 	}
+	err = m.store.Clear()
 	m.replaceMachine(initial)
-	return m.store.Clear()
+	return err
 }
 
 func (m *Machine) replaceMachine(next *machine.Machine) {
-	m.machine, m.unverifiedReveals = next, nil
+	m.machine, m.unverifiedReveals, m.recorded = next, nil, readRecordedEntries(m.store)
 	if checkpoint := next.GetCheckpoint(); checkpoint != nil {
 		m.unverifiedReveals = []reveal{{checkpoint, next.GetRecordCount() - 1}}
 	}

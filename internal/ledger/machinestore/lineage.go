@@ -1,6 +1,7 @@
 package machinestore
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -132,10 +133,6 @@ func excludeMembers(members []*apiv1.LedgerMember, ids []protocol.ReplicaID) []*
 
 // applyEntry returns the entry's record, or an error if the entry is ignored.
 func (m *Machine) applyEntry(entry []byte) (record []byte, err error) {
-	results, err := m.Apply(0, [][]byte{entry})
-	if err != nil {
-		return nil, err
-	}
-	applied := results[0].(machine.Applied)
-	return applied.Record, applied.Ignored
+	applied, err := m.ApplyUnchecked(entry)
+	return applied.Record, cmp.Or(err, applied.Ignored)
 }

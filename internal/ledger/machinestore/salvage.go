@@ -38,7 +38,7 @@ func (m *Machine) Salvage(store *storage.Store, logger *slog.Logger, backup io.W
 		err = m.replayRecord(record)
 		return err == nil
 	})
-	if err = errors.Join(err, m.Verify()); err != nil {
+	if err = errors.Join(err, m.Verify(), m.machine.GetView().IgnoredReveal); err != nil {
 		return err
 	}
 	if m.machine.GetRecordCount() == 0 {

@@ -54,7 +54,8 @@ func (c *Core) compareHistories(input Input, running []protocol.ReplicaID) (isCo
 		case id == c.config.ID:
 			confirmingCount++
 		case !slices.Contains(running, id):
-		case peer.contradicts:
+		// A release that reports no history accepts every reveal.
+		case peer.contradicts || peer.latest.Head == nil && input.View.IgnoredReveal != nil:
 			contradictingIDs = append(contradictingIDs, id)
 		// A release that reports no history vouches for it only through the signatures of rounds.
 		case peer.latest.Head == nil || peer.agreedRecordCount >= c.startHead.RecordCount:

@@ -22,6 +22,7 @@ type metrics struct {
 	refusals        *prometheus.CounterVec
 	transactions    *prometheus.CounterVec
 	verdicts        *prometheus.CounterVec
+	forgedBatches   *prometheus.CounterVec
 	watchUpdates    prometheus.Counter
 	historyScrubs   prometheus.Counter
 	historyRepairs  prometheus.Counter
@@ -43,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals:       newCounters("refusals_total", "Connections and calls refused by a limit.", "limit"),
 		transactions:   newCounters("transactions_total", "Transactions that this node answered.", "result"),
 		verdicts:       newCounters("verdicts_total", "Cases closed by the entries applied since this node started.", "verdict"),
+		forgedBatches:  newCounters("forged_batches_total", "Batches of the log with a forged entry, by proposer; 0 if it is not known.", "member"),
 		watchUpdates:   newCounters("watch_updates_total", "Updates and heartbeats sent to watchers.").WithLabelValues(),
 		historyScrubs:  newCounters("history_scrubs_total", "Complete checks of the stored history.").WithLabelValues(),
 		historyRepairs: newCounters("history_repairs_total", "Damaged parts of the history that were rewritten.").WithLabelValues(),

@@ -27,6 +27,7 @@ type service struct {
 	ledger    *sharedLedger
 	replica   *replica.Replica
 	rounds    *roundRunner
+	faults    *faultRegister
 	quorum    *quorumMonitor
 	presence  *presenceCollector
 	submitter *submitter
@@ -75,6 +76,7 @@ func (s *service) getNodeStatus() *apiv1.NodeStatus {
 		MaxRulesVersion:  state.MaxRulesVersion,
 		ClockOffsetMs:    peers.ClockOffset.Milliseconds(),
 		HistoryDamaged:   s.ledger.GetHistory().IsDamaged(),
+		MemberFaults:     s.faults.listFaults(),
 		Participants:     beacon.ListParticipants(current.view.BeaconState),
 
 		MembershipFileUnwritable: s.replica.IsMembershipFileUnwritable(),

@@ -14,6 +14,10 @@ import (
 // Applier performs the core's Tasks on a StateMachine. It starts no goroutine, so the deterministic simulation
 // runs it as Replica does. It is not safe for concurrent use.
 type Applier struct {
+	// OnFault, unless nil, receives the first fault of each batch with a result that has a GetFault method which returns
+	// one. proposerID is 0 if it is not known.
+	OnFault func(proposerID protocol.ReplicaID, reason error)
+
 	machine StateMachine
 	store   *storage.Store
 	applied consensus.SnapshotMetadata
@@ -56,6 +60,7 @@ func (a *Applier) RunTask(task consensus.Task) error {
 			consensus.Task{Batches: task.Batches[i:]}.Fail(ErrStopped)
 			return fmt.Errorf("apply entry %d: %w", batch.Index, err)
 		}
+		a.reportFault(batch, results)
 		for j, proposal := range batch.Proposals {
 			proposal.Finish(results[j], nil)
 		}
@@ -84,6 +89,15 @@ func (a *Applier) applyBatch(batch consensus.CommittedBatch) ([]any, error) {
 		err = fmt.Errorf("state machine returned %d results for %d commands", len(results), len(commands))
 	}
 	return results, err
+}
+
+func (a *Applier) reportFault(batch consensus.CommittedBatch, results []any) {
+	for _, result := range results {
+		if judged, ok := result.(interface{ GetFault() error }); ok && a.OnFault != nil && judged.GetFault() != nil {
+			a.OnFault(batch.FindProposer(), judged.GetFault())
+			return
+		}
+	}
 }
 
 func (a *Applier) restore(metadata consensus.SnapshotMetadata) error {

@@ -47,6 +47,8 @@ type Config struct {
 	OnDirect func(from protocol.ReplicaID, payload []byte)
 	// OnDigest is like OnDirect, for peers' BroadcastDigest.
 	OnDigest func(from protocol.ReplicaID, digest *replicapb.StateDigest)
+	// OnFault is Applier.OnFault. The default is none.
+	OnFault func(proposerID protocol.ReplicaID, reason error)
 
 	// SnapshotIntervalBytes is the log growth between snapshots. The default is 64 MiB.
 	SnapshotIntervalBytes int
@@ -106,7 +108,7 @@ func (c Config) validate() error {
 
 func (c Config) newCoreConfig() consensus.Config {
 	return consensus.Config{
-		ID: c.ID, GenesisMembers: c.GenesisMembers, SeedMembers: c.SeedMembers, SnapshotIntervalBytes: c.SnapshotIntervalBytes,
+		ID: c.ID, Key: c.Key, Network: c.Network, GenesisMembers: c.GenesisMembers, SeedMembers: c.SeedMembers, SnapshotIntervalBytes: c.SnapshotIntervalBytes,
 		LostMemberIDs: c.LostMemberIDs, MachineVersion: c.MachineVersion, RecordedMembership: c.readMembershipFile(),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger,
 	}

@@ -117,6 +117,7 @@ func (r *Replica) open() (err error) {
 	if r.applier, stored, err = LoadState(config.StateMachine, r.store, config.Logger); err != nil {
 		return err
 	}
+	r.applier.OnFault = config.OnFault
 	if r.core, err = consensus.New(config.newCoreConfig(), stored); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ func Check(network protocol.NetworkID, transaction *apiv1.Transaction) (Checked,
 		return Checked{}, err
 	}
 	if !checked.Signer.Verify(transactionDomain, network, transaction.Body, transaction.Signature) {
-		return Checked{}, rejectSignature(checked.Signer, network)
+		return Checked{}, Reject(BadSignature, "signature does not verify for signer %s on network %s", checked.Signer, network)
 	}
 	return checked, nil
 }

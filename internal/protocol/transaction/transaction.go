@@ -25,9 +25,6 @@ const (
 	transactionDomain identity.Domain = "transaction"
 )
 
-// signerKeys has capacity for every relay, publisher and sponsor of the full scale.
-var signerKeys = identity.NewKeyCache(16_384)
-
 // Checked is a transaction with a valid signature and a well-formed envelope.
 type Checked struct {
 	Signer identity.PublicKey
@@ -70,7 +67,7 @@ func Sign(key identity.PrivateKey, network protocol.NetworkID, body *apiv1.Trans
 	}
 }
 
-// Decode parses transaction without verifying its signature. Use it only for entries of the ledger's own log.
+// Decode parses transaction without verifying its signature, which a Verifier does.
 // A non-nil error is a *Rejection.
 func Decode(transaction *apiv1.Transaction) (Checked, error) {
 	if size := len(transaction.GetBody()); size > MaxBodySize {
@@ -99,17 +96,17 @@ func Decode(transaction *apiv1.Transaction) (Checked, error) {
 // non-nil error is a *Rejection.
 func CheckBatch(network protocol.NetworkID, transactions []*apiv1.Transaction) ([]Checked, []error) {
 	checked, errs := make([]Checked, len(transactions)), make([]error, len(transactions))
-	verifier := identity.NewBatchVerifier(signerKeys)
+	verifier := NewVerifier(network)
 	decodedIndexes := make([]int, 0, len(transactions))
 	for index, transaction := range transactions {
 		if checked[index], errs[index] = Decode(transaction); errs[index] == nil {
-			verifier.Add(checked[index].Signer, transactionDomain, network, transaction.Body, transaction.Signature)
+			verifier.Add(transaction, checked[index])
 			decodedIndexes = append(decodedIndexes, index)
 		}
 	}
-	for batchIndex, valid := range verifier.Verify() {
-		if index := decodedIndexes[batchIndex]; !valid {
-			checked[index], errs[index] = Checked{}, rejectSignature(checked[index].Signer, network)
+	for position, err := range verifier.Verify() {
+		if index := decodedIndexes[position]; err != nil {
+			checked[index], errs[index] = Checked{}, err
 		}
 	}
 	return checked, errs
@@ -122,8 +119,4 @@ func CheckLifetime(body *apiv1.TransactionBody, now protocol.Timestamp) error {
 		return Reject(LimitExceeded, "expires_at_ms is %d, limit is %d (%v from now)", body.ExpiresAtMs, limit, MaxLifetime)
 	}
 	return nil
-}
-
-func rejectSignature(signer identity.PublicKey, network protocol.NetworkID) error {
-	return Reject(BadSignature, "signature does not verify for signer %s on network %s", signer, network)
 }

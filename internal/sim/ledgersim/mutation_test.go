@@ -61,7 +61,7 @@ var mutations = []mutation{
 	},
 	{
 		"leader accepts a forwarded batch twice", "replica/consensus/proposals.go",
-		" && id.sequence > c.proposals.lastForwarded[id.incarnation]", "", "at most once",
+		" && id.sequence > c.proposals.lastForwarded[sender]", "", "at most once",
 	},
 	{
 		"read does not wait for its index", "replica/consensus/reads.go",

@@ -119,6 +119,9 @@ func (p *process) open() (err error) {
 	if p.applier, stored, err = replica.LoadState(checkedMachine{p.machine, p}, p.store, logger); err != nil {
 		return err
 	}
+	p.applier.OnFault = func(proposerID protocol.ReplicaID, reason error) {
+		w.fail("no unexpected error", "node %d accuses member %d: %v", n.id, proposerID, reason)
+	}
 	p.isAbandoned = stored.Lineage != nil && stored.Lineage.Id != w.model.lineageID
 	p.scrubber = historystore.NewScrubber(p.machine.GetHistory())
 	p.setApplied(stored.Snapshot)
@@ -130,7 +133,7 @@ func (p *process) open() (err error) {
 		MaxRulesVersion: n.maxRulesVersion, GetRootHash: p.machine.GetHistory().GetRootHash,
 	})
 	config := consensus.Config{
-		ID: n.id, GenesisMembers: machinestore.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: n.maxRulesVersion,
+		ID: n.id, Key: n.key, Network: w.networkID, GenesisMembers: machinestore.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: n.maxRulesVersion,
 		RecordedMembership:    n.recordedMembership,
 		SnapshotIntervalBytes: drawOne(w.scheduler, 32<<10, 128<<10, 1<<20), Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 	}

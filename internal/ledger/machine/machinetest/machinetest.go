@@ -93,11 +93,10 @@ func NewLedgerWithRules(t testing.TB, epochLength time.Duration, version uint32,
 	return l
 }
 
-// ApplyEntry applies an encoded entry that must not be ignored.
+// ApplyEntry applies an encoded entry that must not be ignored, and verifies none of its signatures.
 func (l *Ledger) ApplyEntry(encoded []byte) machine.Applied {
-	results, err := l.Apply(0, [][]byte{encoded})
+	applied, err := l.ApplyUnchecked(encoded)
 	require.NoError(l.t, err)
-	applied := results[0].(machine.Applied)
 	require.NoError(l.t, applied.Ignored)
 	return applied
 }

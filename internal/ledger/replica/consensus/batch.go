@@ -12,6 +12,7 @@ import (
 //	incarnation  8 bytes, little-endian; the proposer
 //	sequence     8 bytes, little-endian; increases with each batch of that incarnation
 //	commands     each a varint length and that many bytes
+//	trailer      the proposer's signature, encoded as a command; absent before machine version 4
 const batchHeaderBytes = 16
 
 // requestID identifies a batch or a read request.
@@ -30,7 +31,7 @@ func decodeRequestID(data []byte) requestID {
 }
 
 func encodeBatch(id requestID, proposals []Proposal) []byte {
-	size := batchHeaderBytes
+	size := batchHeaderBytes + protowire.SizeBytes(trailerBytes)
 	for _, proposal := range proposals {
 		size += protowire.SizeBytes(len(proposal.Command))
 	}
@@ -43,6 +44,15 @@ func encodeBatch(id requestID, proposals []Proposal) []byte {
 
 // DecodeCommands returns the commands of a batch as slices of data.
 func DecodeCommands(data []byte) ([][]byte, error) {
+	commands, err := splitBatch(data)
+	if len(commands) > 0 && isTrailer(commands[len(commands)-1]) {
+		commands = commands[:len(commands)-1]
+	}
+	return commands, err
+}
+
+// splitBatch returns the commands and the trailer.
+func splitBatch(data []byte) ([][]byte, error) {
 	if len(data) < batchHeaderBytes {
 		return nil, fmt.Errorf("batch has %d bytes, expected at least %d", len(data), batchHeaderBytes)
 	}

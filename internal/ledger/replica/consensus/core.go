@@ -10,11 +10,14 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // Config configures a Core. Every field but SeedMembers, LostMemberIDs and RecordedMembership is required.
 type Config struct {
 	ID             protocol.ReplicaID
+	Key            identity.PrivateKey
+	Network        protocol.NetworkID
 	GenesisMembers []Member
 	// SeedMembers are contacted in addition to the known members, and override their addresses.
 	SeedMembers []Member

@@ -76,7 +76,7 @@ func (c *Core) observeRole(state *raft.SoftState) {
 		c.observeLeader(c.id)
 	}
 	if !wasLeading && c.isLeading() {
-		c.proposals.lastForwarded = map[uint64]uint64{}
+		c.proposals.lastForwarded = map[proposer]uint64{}
 	}
 }
 

@@ -78,8 +78,10 @@ func (f filter) andNot(other filter) filter {
 }
 
 func newTestMember(id uint64) Member {
-	return Member{ID: protocol.ReplicaID(id), Key: identity.PublicKey{byte(id)}, Address: "unused"}
+	return Member{ID: protocol.ReplicaID(id), Key: deriveTestKey(id).Public(), Address: "unused"}
 }
+
+func deriveTestKey(id uint64) identity.PrivateKey { return identity.NewKeyFromSeed([32]byte{byte(id)}) }
 
 // newHarness returns a recovered cluster that replica 1 leads.
 func newHarness(t testing.TB, size uint64) *harness {
@@ -113,7 +115,7 @@ func (h *harness) start(id uint64) {
 	}
 	config := Config{
 		ID: protocol.ReplicaID(id), GenesisMembers: h.genesis, SnapshotIntervalBytes: 1 << 40, Random: h.random, Logger: slog.New(slog.DiscardHandler),
-		MachineVersion: 2,
+		MachineVersion: 2, Key: deriveTestKey(id),
 	}
 	if h.adjustConfig != nil {
 		h.adjustConfig(&config)

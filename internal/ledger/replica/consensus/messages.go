@@ -27,7 +27,7 @@ func (c *Core) Step(envelope *replicapb.Envelope) error {
 			return c.recordReport(envelope.From, body.Report)
 		}
 	case *replicapb.Envelope_Forward:
-		return c.acceptForward(body.Forward)
+		return c.acceptForward(envelope)
 	case *replicapb.Envelope_ReceivingTerm:
 		if c.drainRaft(); isForThisIncarnation && body.ReceivingTerm == c.hardState.Term {
 			c.markFollowerActive(envelope.From)

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,9 +32,12 @@ type proposalState struct {
 	lastSendTick  uint64
 	// lastLeaderTick is the last tick at which a leader was known.
 	lastLeaderTick uint64
-	// lastForwarded maps an incarnation to the last sequence that this leader accepted from it in this term.
-	lastForwarded map[uint64]uint64
+	// lastForwarded holds the last sequence that this leader accepted from each proposer in this term.
+	lastForwarded map[proposer]uint64
 }
+
+// proposer includes the member, because any member can write another's incarnation into a batch.
+type proposer struct{ id, incarnation uint64 }
 
 type inflightBatch struct {
 	sequence, term uint64
@@ -109,7 +114,7 @@ func (c *Core) canPropose() bool { return c.leader != 0 && c.recovery.isRecovere
 func (c *Core) sendBatch(proposals []Proposal) bool {
 	c.proposals.lastSequence++
 	c.proposals.lastSendTick = c.tickCount
-	batch := encodeBatch(requestID{c.incarnation, c.proposals.lastSequence}, proposals)
+	batch := c.appendTrailer(encodeBatch(requestID{c.incarnation, c.proposals.lastSequence}, proposals))
 	if c.isLeading() {
 		return c.node.Propose(batch) == nil
 	}
@@ -119,14 +124,19 @@ func (c *Core) sendBatch(proposals []Proposal) bool {
 	return true
 }
 
-func (c *Core) acceptForward(forward *replicapb.Forward) error {
+func (c *Core) acceptForward(envelope *replicapb.Envelope) error {
+	forward := envelope.GetForward()
 	if _, err := DecodeCommands(forward.GetBatch()); err != nil {
 		return fmt.Errorf("forwarded batch: %w", err)
 	}
 	id := decodeRequestID(forward.Batch)
 	c.drainRaft()
-	if c.isLeading() && forward.Term == c.hardState.Term && id.sequence > c.proposals.lastForwarded[id.incarnation] {
-		c.proposals.lastForwarded[id.incarnation] = id.sequence
+	sender, scope := proposer{envelope.From, id.incarnation}, c.getBatchScope(c.hardState.Term, c.log.getMembershipAt(math.MaxUint64))
+	if c.isLeading() && forward.Term == scope.term && findMember(scope.membership, sender.id) != nil && id.sequence > c.proposals.lastForwarded[sender] {
+		if err := scope.checkForwarder(envelope); err != nil {
+			return err
+		}
+		c.proposals.lastForwarded[sender] = id.sequence
 		_ = c.node.Propose(forward.Batch) // The proposer detects a dropped batch.
 	}
 	return nil
@@ -138,8 +148,17 @@ func (c *Core) takeCommittedProposals(entry *raftpb.Entry) []Proposal {
 	if id.incarnation != c.incarnation {
 		return nil
 	}
+	if proposerID, _ := readClaimedProposer(entry.Data); proposerID != c.id {
+		return nil
+	}
 	c.requeueBatchesBefore(0, id.sequence)
 	if inflight := c.proposals.inflight; len(inflight) == 0 || inflight[0].sequence != id.sequence {
+		return nil
+	}
+	// A leader may have altered the batch, whose results then belong to other commands.
+	commands, _ := DecodeCommands(entry.Data)
+	if !slices.EqualFunc(c.proposals.inflight[0].proposals, commands, func(own Proposal, command []byte) bool { return bytes.Equal(own.Command, command) }) {
+		c.requeueBatchesBefore(0, id.sequence+1)
 		return nil
 	}
 	return c.popInflightBatch()

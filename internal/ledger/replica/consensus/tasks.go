@@ -50,8 +50,11 @@ func (c *Core) queueApply(message *raftpb.Message) {
 			c.applyMembershipChange(entry)
 		} else if len(entry.Data) > 0 {
 			proposals := c.takeCommittedProposals(entry)
-			if len(entry.Data) > batchHeaderBytes {
-				task.Batches = append(task.Batches, CommittedBatch{Index: entry.GetIndex(), Data: entry.Data, Proposals: proposals})
+			if commands, _ := DecodeCommands(entry.Data); len(commands) > 0 {
+				task.Batches = append(task.Batches, CommittedBatch{
+					Index: entry.GetIndex(), Data: entry.Data, Proposals: proposals,
+					scope: c.getBatchScope(entry.GetTerm(), c.membership.committed), liableLeaderID: c.getLiableLeader(entry.GetTerm()),
+				})
 			}
 		}
 		task.After = SnapshotMetadata{Position: getEntryPosition(entry), Membership: c.membership.committed, Lineage: c.lineage}

@@ -144,6 +144,9 @@ type CommittedBatch struct {
 	Data []byte
 	// Proposals has one element per command if this incarnation proposed the batch, and is nil otherwise.
 	Proposals []Proposal
+
+	scope          batchScope
+	liableLeaderID protocol.ReplicaID
 }
 
 // Output is the work that the driver must perform. Each list is in order; the lists are independent of one
