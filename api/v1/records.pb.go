@@ -876,8 +876,10 @@ type StreamSettings struct {
 	ExpectedDeliveriesPerEpoch uint64 `protobuf:"varint,7,opt,name=expected_deliveries_per_epoch,json=expectedDeliveriesPerEpoch,proto3" json:"expected_deliveries_per_epoch,omitempty"`
 	// The rate up to which relays must deliver in time; 0 when the sponsor declares none.
 	DeclaredMessagesPerS uint32 `protobuf:"varint,8,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Rules 4. How long a publisher goes on confirming messages without the ledger; 0 selects one hour.
+	MaxOfflineMs  int64 `protobuf:"varint,60,opt,name=max_offline_ms,json=maxOfflineMs,proto3" json:"max_offline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamSettings) Reset() {
@@ -962,6 +964,13 @@ func (x *StreamSettings) GetExpectedDeliveriesPerEpoch() uint64 {
 func (x *StreamSettings) GetDeclaredMessagesPerS() uint32 {
 	if x != nil {
 		return x.DeclaredMessagesPerS
+	}
+	return 0
+}
+
+func (x *StreamSettings) GetMaxOfflineMs() int64 {
+	if x != nil {
+		return x.MaxOfflineMs
 	}
 	return 0
 }
@@ -1450,8 +1459,12 @@ type StreamRoute struct {
 	KeyChange *KeyChange `protobuf:"bytes,17,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
 	// Under rules 3, the last 4 publisher keys before previous_publisher_key, oldest first. They verify only branch proofs.
 	EarlierPublisherKeys [][]byte `protobuf:"bytes,18,rep,name=earlier_publisher_keys,json=earlierPublisherKeys,proto3" json:"earlier_publisher_keys,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Rules 4. The last 8 replaced publisher keys, oldest first. publisher_key verifies only the generations above theirs.
+	FormerPublishers []*FormerPublisher `protobuf:"bytes,60,rep,name=former_publishers,json=formerPublishers,proto3" json:"former_publishers,omitempty"`
+	// Rules 4, only in the last route of a closed stream: its last run. A stream without any has an empty end.
+	LastRun       *Run `protobuf:"bytes,61,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamRoute) Reset() {
@@ -1606,6 +1619,20 @@ func (x *StreamRoute) GetKeyChange() *KeyChange {
 func (x *StreamRoute) GetEarlierPublisherKeys() [][]byte {
 	if x != nil {
 		return x.EarlierPublisherKeys
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetFormerPublishers() []*FormerPublisher {
+	if x != nil {
+		return x.FormerPublishers
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetLastRun() *Run {
+	if x != nil {
+		return x.LastRun
 	}
 	return nil
 }
@@ -2488,7 +2515,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xb3\x03\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x18streamjury/v1/runs.proto\"\xb3\x03\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -2556,7 +2583,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\rwebsocket_url\x18\x04 \x01(\tR\fwebsocketUrl\x12\x1a\n" +
-	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"\xd1\x02\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"\xf7\x02\n" +
 	"\x0eStreamSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rpublisher_key\x18\x02 \x01(\fR\fpublisherKey\x12\x1f\n" +
@@ -2567,7 +2594,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xec\b\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\x12$\n" +
+	"\x0emax_offline_ms\x18< \x01(\x03R\fmaxOfflineMs\"\xec\b\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2614,7 +2642,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14deliveries_per_epoch\x18\x06 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
 	" unconfirmed_deliveries_per_epoch\x18\a \x01(\x04R\x1dunconfirmedDeliveriesPerEpoch\x12\x1b\n" +
 	"\trunway_ms\x18\b \x01(\x03R\brunwayMs\x12&\n" +
-	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xfc\x05\n" +
+	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xf8\x06\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2639,7 +2667,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x17declared_messages_per_s\x18\x10 \x01(\rR\x14declaredMessagesPerS\x127\n" +
 	"\n" +
 	"key_change\x18\x11 \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\x124\n" +
-	"\x16earlier_publisher_keys\x18\x12 \x03(\fR\x14earlierPublisherKeys\":\n" +
+	"\x16earlier_publisher_keys\x18\x12 \x03(\fR\x14earlierPublisherKeys\x12K\n" +
+	"\x11former_publishers\x18< \x03(\v2\x1e.streamjury.v1.FormerPublisherR\x10formerPublishers\x12-\n" +
+	"\blast_run\x18= \x01(\v2\x12.streamjury.v1.RunR\alastRun\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"w\n" +
@@ -2789,6 +2819,8 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*Payment)(nil),         // 20: streamjury.v1.Payment
 	(*StreamCharge)(nil),    // 21: streamjury.v1.StreamCharge
 	(*RelayPenalties)(nil),  // 22: streamjury.v1.RelayPenalties
+	(*FormerPublisher)(nil), // 23: streamjury.v1.FormerPublisher
+	(*Run)(nil),             // 24: streamjury.v1.Run
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	6,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
@@ -2805,17 +2837,19 @@ var file_streamjury_v1_records_proto_depIdxs = []int32{
 	2,  // 11: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
 	8,  // 12: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
 	14, // 13: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	8,  // 14: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	16, // 15: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	18, // 16: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	20, // 17: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	21, // 18: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	17, // 19: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	23, // 14: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
+	24, // 15: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
+	8,  // 16: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	16, // 17: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	18, // 18: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	20, // 19: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	21, // 20: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	17, // 21: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2824,6 +2858,7 @@ func file_streamjury_v1_records_proto_init() {
 		return
 	}
 	file_streamjury_v1_court_proto_init()
+	file_streamjury_v1_runs_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -243,6 +243,7 @@ func (m *StreamSettings) CloneVT() *StreamSettings {
 	r.DeadlineMs = m.DeadlineMs
 	r.ExpectedDeliveriesPerEpoch = m.ExpectedDeliveriesPerEpoch
 	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
+	r.MaxOfflineMs = m.MaxOfflineMs
 	if rhs := m.PublisherKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -391,6 +392,7 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 	r.PayPerEpoch = m.PayPerEpoch
 	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
 	r.KeyChange = m.KeyChange.CloneVT()
+	r.LastRun = m.LastRun.CloneVT()
 	if rhs := m.PublisherKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -441,6 +443,13 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 			tmpContainer[k] = tmpBytes
 		}
 		r.EarlierPublisherKeys = tmpContainer
+	}
+	if rhs := m.FormerPublishers; rhs != nil {
+		tmpContainer := make([]*FormerPublisher, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FormerPublishers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1007,6 +1016,9 @@ func (this *StreamSettings) EqualVT(that *StreamSettings) bool {
 	if this.DeclaredMessagesPerS != that.DeclaredMessagesPerS {
 		return false
 	}
+	if this.MaxOfflineMs != that.MaxOfflineMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1314,6 +1326,26 @@ func (this *StreamRoute) EqualVT(that *StreamRoute) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if len(this.FormerPublishers) != len(that.FormerPublishers) {
+		return false
+	}
+	for i, vx := range this.FormerPublishers {
+		vy := that.FormerPublishers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FormerPublisher{}
+			}
+			if q == nil {
+				q = &FormerPublisher{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.LastRun.EqualVT(that.LastRun) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2324,6 +2356,13 @@ func (m *StreamSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOfflineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOfflineMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DeclaredMessagesPerS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclaredMessagesPerS))
 		i--
@@ -2834,6 +2873,32 @@ func (m *StreamRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastRun != nil {
+		size, err := m.LastRun.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	if len(m.FormerPublishers) > 0 {
+		for iNdEx := len(m.FormerPublishers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerPublishers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.EarlierPublisherKeys) > 0 {
 		for iNdEx := len(m.EarlierPublisherKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -3981,6 +4046,9 @@ func (m *StreamSettings) SizeVT() (n int) {
 	if m.DeclaredMessagesPerS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeclaredMessagesPerS))
 	}
+	if m.MaxOfflineMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxOfflineMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4240,6 +4308,16 @@ func (m *StreamRoute) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.FormerPublishers) > 0 {
+		for _, e := range m.FormerPublishers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LastRun != nil {
+		l = m.LastRun.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6403,6 +6481,25 @@ func (m *StreamSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOfflineMs", wireType)
+			}
+			m.MaxOfflineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOfflineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8260,6 +8357,76 @@ func (m *StreamRoute) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EarlierPublisherKeys = append(m.EarlierPublisherKeys, make([]byte, postIndex-iNdEx))
 			copy(m.EarlierPublisherKeys[len(m.EarlierPublisherKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerPublishers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerPublishers = append(m.FormerPublishers, &FormerPublisher{})
+			if err := m.FormerPublishers[len(m.FormerPublishers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRun", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastRun == nil {
+				m.LastRun = &Run{}
+			}
+			if err := m.LastRun.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -204,6 +204,7 @@ type TransactionBody struct {
 	//	*TransactionBody_ReportDeliveryQuality
 	//	*TransactionBody_EscrowServiceKey
 	//	*TransactionBody_StoreReplacedSecrets
+	//	*TransactionBody_UpdateRuns
 	Action        isTransactionBody_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -537,6 +538,15 @@ func (x *TransactionBody) GetStoreReplacedSecrets() *StoreReplacedSecrets {
 	return nil
 }
 
+func (x *TransactionBody) GetUpdateRuns() *UpdateRuns {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_UpdateRuns); ok {
+			return x.UpdateRuns
+		}
+	}
+	return nil
+}
+
 type isTransactionBody_Action interface {
 	isTransactionBody_Action()
 }
@@ -661,6 +671,10 @@ type TransactionBody_StoreReplacedSecrets struct {
 	StoreReplacedSecrets *StoreReplacedSecrets `protobuf:"bytes,51,opt,name=store_replaced_secrets,json=storeReplacedSecrets,proto3,oneof"`
 }
 
+type TransactionBody_UpdateRuns struct {
+	UpdateRuns *UpdateRuns `protobuf:"bytes,60,opt,name=update_runs,json=updateRuns,proto3,oneof"`
+}
+
 func (*TransactionBody_Transfer) isTransactionBody_Action() {}
 
 func (*TransactionBody_LaunchNetwork) isTransactionBody_Action() {}
@@ -720,6 +734,8 @@ func (*TransactionBody_ReportDeliveryQuality) isTransactionBody_Action() {}
 func (*TransactionBody_EscrowServiceKey) isTransactionBody_Action() {}
 
 func (*TransactionBody_StoreReplacedSecrets) isTransactionBody_Action() {}
+
+func (*TransactionBody_UpdateRuns) isTransactionBody_Action() {}
 
 type Transfer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1467,6 +1483,7 @@ type StreamUpdate struct {
 	DeadlineMs           *int64  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3,oneof" json:"deadline_ms,omitempty"`
 	PublisherKey         []byte  `protobuf:"bytes,5,opt,name=publisher_key,json=publisherKey,proto3,oneof" json:"publisher_key,omitempty"`
 	DeclaredMessagesPerS *uint32 `protobuf:"varint,6,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3,oneof" json:"declared_messages_per_s,omitempty"`
+	MaxOfflineMs         *int64  `protobuf:"varint,60,opt,name=max_offline_ms,json=maxOfflineMs,proto3,oneof" json:"max_offline_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1539,6 +1556,13 @@ func (x *StreamUpdate) GetPublisherKey() []byte {
 func (x *StreamUpdate) GetDeclaredMessagesPerS() uint32 {
 	if x != nil && x.DeclaredMessagesPerS != nil {
 		return *x.DeclaredMessagesPerS
+	}
+	return 0
+}
+
+func (x *StreamUpdate) GetMaxOfflineMs() int64 {
+	if x != nil && x.MaxOfflineMs != nil {
+		return *x.MaxOfflineMs
 	}
 	return 0
 }
@@ -2396,12 +2420,12 @@ var File_streamjury_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1fstreamjury/v1/transaction.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\"^\n" +
+	"\x1fstreamjury/v1/transaction.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\"^\n" +
 	"\vTransaction\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x95\x12\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd3\x12\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -2440,7 +2464,9 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\fwithhold_pay\x18+ \x01(\v2\x1a.streamjury.v1.WithholdPayH\x00R\vwithholdPay\x12^\n" +
 	"\x17report_delivery_quality\x18, \x01(\v2$.streamjury.v1.ReportDeliveryQualityH\x00R\x15reportDeliveryQuality\x12O\n" +
 	"\x12escrow_service_key\x182 \x01(\v2\x1f.streamjury.v1.EscrowServiceKeyH\x00R\x10escrowServiceKey\x12[\n" +
-	"\x16store_replaced_secrets\x183 \x01(\v2#.streamjury.v1.StoreReplacedSecretsH\x00R\x14storeReplacedSecretsB\b\n" +
+	"\x16store_replaced_secrets\x183 \x01(\v2#.streamjury.v1.StoreReplacedSecretsH\x00R\x14storeReplacedSecrets\x12<\n" +
+	"\vupdate_runs\x18< \x01(\v2\x19.streamjury.v1.UpdateRunsH\x00R\n" +
+	"updateRunsB\b\n" +
 	"\x06actionB\x15\n" +
 	"\x13_known_change_count\"t\n" +
 	"\bTransfer\x12#\n" +
@@ -2492,7 +2518,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"F\n" +
 	"\rUpdateStreams\x125\n" +
-	"\aupdates\x18\x01 \x03(\v2\x1b.streamjury.v1.StreamUpdateR\aupdates\"\xe6\x02\n" +
+	"\aupdates\x18\x01 \x03(\v2\x1b.streamjury.v1.StreamUpdateR\aupdates\"\xa4\x03\n" +
 	"\fStreamUpdate\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12'\n" +
 	"\rpay_per_epoch\x18\x02 \x01(\x04H\x00R\vpayPerEpoch\x88\x01\x01\x12$\n" +
@@ -2501,12 +2527,14 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03H\x02R\n" +
 	"deadlineMs\x88\x01\x01\x12(\n" +
 	"\rpublisher_key\x18\x05 \x01(\fH\x03R\fpublisherKey\x88\x01\x01\x12:\n" +
-	"\x17declared_messages_per_s\x18\x06 \x01(\rH\x04R\x14declaredMessagesPerS\x88\x01\x01B\x10\n" +
+	"\x17declared_messages_per_s\x18\x06 \x01(\rH\x04R\x14declaredMessagesPerS\x88\x01\x01\x12)\n" +
+	"\x0emax_offline_ms\x18< \x01(\x03H\x05R\fmaxOfflineMs\x88\x01\x01B\x10\n" +
 	"\x0e_pay_per_epochB\x0e\n" +
 	"\f_relay_countB\x0e\n" +
 	"\f_deadline_msB\x10\n" +
 	"\x0e_publisher_keyB\x1a\n" +
-	"\x18_declared_messages_per_s\"G\n" +
+	"\x18_declared_messages_per_sB\x11\n" +
+	"\x0f_max_offline_ms\"G\n" +
 	"\rReportService\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.streamjury.v1.ServiceRecordR\arecords\"x\n" +
 	"\rServiceRecord\x12\x19\n" +
@@ -2632,9 +2660,10 @@ var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(*SentinelRecord)(nil),        // 35: streamjury.v1.SentinelRecord
 	(*WithholdPay)(nil),           // 36: streamjury.v1.WithholdPay
 	(*ReportDeliveryQuality)(nil), // 37: streamjury.v1.ReportDeliveryQuality
-	(*LedgerMember)(nil),          // 38: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),        // 39: streamjury.v1.StreamSettings
-	(*Period)(nil),                // 40: streamjury.v1.Period
+	(*UpdateRuns)(nil),            // 38: streamjury.v1.UpdateRuns
+	(*LedgerMember)(nil),          // 39: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 40: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 41: streamjury.v1.Period
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
@@ -2667,19 +2696,20 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	37, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
 	9,  // 28: streamjury.v1.TransactionBody.escrow_service_key:type_name -> streamjury.v1.EscrowServiceKey
 	10, // 29: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
-	38, // 30: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	12, // 31: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	39, // 32: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	17, // 33: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	19, // 34: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	40, // 35: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	22, // 36: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	0,  // 37: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	38, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
+	39, // 31: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	12, // 32: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	40, // 33: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	17, // 34: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	19, // 35: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	41, // 36: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	22, // 37: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	0,  // 38: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2688,6 +2718,7 @@ func file_streamjury_v1_transaction_proto_init() {
 		return
 	}
 	file_streamjury_v1_records_proto_init()
+	file_streamjury_v1_runs_proto_init()
 	file_streamjury_v1_court_proto_init()
 	file_streamjury_v1_genesis_proto_init()
 	file_streamjury_v1_transaction_proto_msgTypes[1].OneofWrappers = []any{
@@ -2721,6 +2752,7 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_ReportDeliveryQuality)(nil),
 		(*TransactionBody_EscrowServiceKey)(nil),
 		(*TransactionBody_StoreReplacedSecrets)(nil),
+		(*TransactionBody_UpdateRuns)(nil),
 	}
 	file_streamjury_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
 	file_streamjury_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}

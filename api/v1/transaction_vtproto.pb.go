@@ -351,6 +351,15 @@ func (m *TransactionBody_StoreReplacedSecrets) CloneVT() isTransactionBody_Actio
 	return r
 }
 
+func (m *TransactionBody_UpdateRuns) CloneVT() isTransactionBody_Action {
+	if m == nil {
+		return (*TransactionBody_UpdateRuns)(nil)
+	}
+	r := new(TransactionBody_UpdateRuns)
+	r.UpdateRuns = m.UpdateRuns.CloneVT()
+	return r
+}
+
 func (m *Transfer) CloneVT() *Transfer {
 	if m == nil {
 		return (*Transfer)(nil)
@@ -682,6 +691,10 @@ func (m *StreamUpdate) CloneVT() *StreamUpdate {
 	if rhs := m.DeclaredMessagesPerS; rhs != nil {
 		tmpVal := *rhs
 		r.DeclaredMessagesPerS = &tmpVal
+	}
+	if rhs := m.MaxOfflineMs; rhs != nil {
+		tmpVal := *rhs
+		r.MaxOfflineMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1818,6 +1831,31 @@ func (this *TransactionBody_StoreReplacedSecrets) EqualVT(thatIface isTransactio
 	return true
 }
 
+func (this *TransactionBody_UpdateRuns) EqualVT(thatIface isTransactionBody_Action) bool {
+	that, ok := thatIface.(*TransactionBody_UpdateRuns)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateRuns, that.UpdateRuns; p != q {
+		if p == nil {
+			p = &UpdateRuns{}
+		}
+		if q == nil {
+			q = &UpdateRuns{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Transfer) EqualVT(that *Transfer) bool {
 	if this == that {
 		return true
@@ -2182,6 +2220,9 @@ func (this *StreamUpdate) EqualVT(that *StreamUpdate) bool {
 		return false
 	}
 	if p, q := this.DeclaredMessagesPerS, that.DeclaredMessagesPerS; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.MaxOfflineMs, that.MaxOfflineMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3327,6 +3368,27 @@ func (m *TransactionBody_StoreReplacedSecrets) MarshalToSizedBufferVT(dAtA []byt
 	}
 	return len(dAtA) - i, nil
 }
+func (m *TransactionBody_UpdateRuns) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransactionBody_UpdateRuns) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateRuns != nil {
+		size, err := m.UpdateRuns.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Transfer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4017,6 +4079,13 @@ func (m *StreamUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxOfflineMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxOfflineMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.DeclaredMessagesPerS != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DeclaredMessagesPerS))
@@ -5252,6 +5321,18 @@ func (m *TransactionBody_StoreReplacedSecrets) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *TransactionBody_UpdateRuns) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateRuns != nil {
+		l = m.UpdateRuns.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Transfer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5517,6 +5598,9 @@ func (m *StreamUpdate) SizeVT() (n int) {
 	}
 	if m.DeclaredMessagesPerS != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DeclaredMessagesPerS))
+	}
+	if m.MaxOfflineMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MaxOfflineMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7303,6 +7387,47 @@ func (m *TransactionBody) UnmarshalVT(dAtA []byte) error {
 				m.Action = &TransactionBody_StoreReplacedSecrets{StoreReplacedSecrets: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateRuns", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*TransactionBody_UpdateRuns); ok {
+				if err := oneof.UpdateRuns.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateRuns{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &TransactionBody_UpdateRuns{UpdateRuns: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8950,6 +9075,26 @@ func (m *StreamUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeclaredMessagesPerS = &v
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOfflineMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxOfflineMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,19 +10,21 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
 type streamCommands struct {
-	Create streamCreateCommand `cmd:"" help:"Create and fund a stream. Repeating the command adds nothing."`
-	Import streamImportCommand `cmd:"" help:"Create and fund the streams of a CSV file. Repeating the command adds nothing."`
-	TopUp  streamTopUpCommand  `cmd:"" help:"Add money to a stream's deposit."`
-	Update streamUpdateCommand `cmd:"" help:"Change the pay, relay count, deadline, declared rate or publisher of streams."`
-	Close  streamCloseCommand  `cmd:"" help:"Stop streams and free their names. The next settlement refunds what relays can no longer earn."`
-	List   streamListCommand   `cmd:"" help:"List streams with their health, their deposits and how long these last."`
-	Show   streamShowCommand   `cmd:"" help:"Show one stream and its relays."`
-	URL    streamURLCommand    `cmd:"" name:"url" help:"Print the URL that subscribers need."`
+	Create      streamCreateCommand      `cmd:"" help:"Create and fund a stream. Repeating the command adds nothing."`
+	Import      streamImportCommand      `cmd:"" help:"Create and fund the streams of a CSV file. Repeating the command adds nothing."`
+	TopUp       streamTopUpCommand       `cmd:"" help:"Add money to a stream's deposit."`
+	Update      streamUpdateCommand      `cmd:"" help:"Change the pay, relay count, deadline, declared rate, offline time or publisher of streams."`
+	Close       streamCloseCommand       `cmd:"" help:"Stop streams and free their names. The next settlement refunds what relays can no longer earn."`
+	DeclareDead streamDeclareDeadCommand `cmd:"" help:"State that replaced publishers have stopped, so that new subscriptions get no possible gap. A publisher that still runs can then lose confirmed messages unreported."`
+	List        streamListCommand        `cmd:"" help:"List streams with their health, their deposits and how long these last."`
+	Show        streamShowCommand        `cmd:"" help:"Show one stream and its relays."`
+	URL         streamURLCommand         `cmd:"" name:"url" help:"Print the URL that subscribers need."`
 }
 
 func isStreamOpen(stream *apiv1.Stream) bool {
@@ -224,6 +226,7 @@ func (c *streamShowCommand) Run(s *session) (err error) {
 		Add("min_relay_stake", stream.Settings.MinRelayStake).
 		Add("deadline_ms", stream.Settings.DeadlineMs).
 		Add("declared_messages_per_s", omitZero(stream.Settings.DeclaredMessagesPerS)).
+		Add("max_offline_ms", runlog.GetMaxOfflineMs(stream.Settings)).
 		Add("messages_per_epoch", stream.MessagesPerEpoch).
 		Add("rate_reported_at", output.ConvertTime(stream.RateReportedAtMs)).
 		Add("audience_reported_at", output.ConvertTime(stream.AudienceReportedAtMs)).

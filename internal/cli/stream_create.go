@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -29,13 +30,14 @@ type streamSettingsFlags struct {
 	DeadlineMs                 uint32             `default:"5000" help:"A delivery later than this after publication counts against the relay."`
 	ExpectedDeliveriesPerEpoch uint64             `placeholder:"COUNT" help:"Messages times subscribers. Only rules 1 use it, to balance the first assignment."`
 	DeclaredMessagesPerS       uint32             `name:"declared-messages-per-s" placeholder:"RATE" help:"Rate up to which relays must keep the deadline."`
+	MaxOffline                 time.Duration      `placeholder:"DURATION" help:"How long a publisher confirms messages without the ledger. The default is 1h."`
 }
 
 // getSettings leaves the publisher key empty when no flag gives one.
 func (f streamSettingsFlags) getSettings() (*apiv1.StreamSettings, error) {
 	settings := &apiv1.StreamSettings{
 		RelayCount: f.RelayCount, MinRelayStake: f.MinRelayStake, DeadlineMs: int64(f.DeadlineMs),
-		ExpectedDeliveriesPerEpoch: f.ExpectedDeliveriesPerEpoch, DeclaredMessagesPerS: f.DeclaredMessagesPerS,
+		ExpectedDeliveriesPerEpoch: f.ExpectedDeliveriesPerEpoch, DeclaredMessagesPerS: f.DeclaredMessagesPerS, MaxOfflineMs: f.MaxOffline.Milliseconds(),
 	}
 	if f.Publisher != (identity.PublicKey{}) {
 		settings.PublisherKey = f.Publisher.Bytes()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -103,6 +104,7 @@ type streamUpdateCommand struct {
 	RelayCount           *uint32            `placeholder:"COUNT" help:"New number of relays, from the next epoch on."`
 	DeadlineMs           *uint32            `placeholder:"MILLISECONDS" help:"New deadline."`
 	DeclaredMessagesPerS *uint32            `name:"declared-messages-per-s" placeholder:"RATE" help:"New declared rate; 0 declares none."`
+	MaxOffline           *time.Duration     `placeholder:"DURATION" help:"New time for which a publisher confirms without the ledger."`
 	Publisher            identity.PublicKey `placeholder:"PUBLIC_KEY" help:"New publisher. Each relay refuses the old key once it learns of the change."`
 }
 
@@ -111,11 +113,14 @@ func (c *streamUpdateCommand) Run(s *session) error {
 	if c.DeadlineMs != nil {
 		template.DeadlineMs = new(int64(*c.DeadlineMs))
 	}
+	if c.MaxOffline != nil {
+		template.MaxOfflineMs = new(c.MaxOffline.Milliseconds())
+	}
 	if c.Publisher != (identity.PublicKey{}) {
 		template.PublisherKey = c.Publisher.Bytes()
 	}
 	if template.SizeVT() == 0 {
-		return newUsageError("expected at least one of --pay-per-epoch, --relay-count, --deadline-ms, --declared-messages-per-s and --publisher")
+		return newUsageError("expected at least one of --pay-per-epoch, --relay-count, --deadline-ms, --declared-messages-per-s, --max-offline and --publisher")
 	}
 	return c.changeStreams(s, "updated_count", false, func(streamIDs []uint32) transaction.Action {
 		updates := make([]*apiv1.StreamUpdate, len(streamIDs))

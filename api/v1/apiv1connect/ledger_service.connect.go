@@ -72,6 +72,9 @@ const (
 	// LedgerServiceGetStreamRouteProcedure is the fully-qualified name of the LedgerService's
 	// GetStreamRoute RPC.
 	LedgerServiceGetStreamRouteProcedure = "/streamjury.v1.LedgerService/GetStreamRoute"
+	// LedgerServiceGetRunLogsProcedure is the fully-qualified name of the LedgerService's GetRunLogs
+	// RPC.
+	LedgerServiceGetRunLogsProcedure = "/streamjury.v1.LedgerService/GetRunLogs"
 	// LedgerServiceListStreamsProcedure is the fully-qualified name of the LedgerService's ListStreams
 	// RPC.
 	LedgerServiceListStreamsProcedure = "/streamjury.v1.LedgerService/ListStreams"
@@ -154,6 +157,8 @@ type LedgerServiceClient interface {
 	ListRelays(context.Context, *v1.ListRelaysRequest) (*v1.ListRelaysResponse, error)
 	GetStream(context.Context, *v1.GetStreamRequest) (*v1.Stream, error)
 	GetStreamRoute(context.Context, *v1.GetStreamRequest) (*v1.StreamRoute, error)
+	// GetRunLogs needs rules 4.
+	GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error)
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
@@ -282,6 +287,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetStreamRouteProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetStreamRoute")),
+			connect.WithClientOptions(opts...),
+		),
+		getRunLogs: connect.NewClient[v1.GetRunLogsRequest, v1.GetRunLogsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetRunLogsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetRunLogs")),
 			connect.WithClientOptions(opts...),
 		),
 		listStreams: connect.NewClient[v1.ListStreamsRequest, v1.ListStreamsResponse](
@@ -435,6 +446,7 @@ type ledgerServiceClient struct {
 	listRelays           *connect.Client[v1.ListRelaysRequest, v1.ListRelaysResponse]
 	getStream            *connect.Client[v1.GetStreamRequest, v1.Stream]
 	getStreamRoute       *connect.Client[v1.GetStreamRequest, v1.StreamRoute]
+	getRunLogs           *connect.Client[v1.GetRunLogsRequest, v1.GetRunLogsResponse]
 	listStreams          *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
 	getAuditTarget       *connect.Client[v1.GetAuditTargetRequest, v1.AuditTarget]
 	getCase              *connect.Client[v1.GetCaseRequest, v1.Case]
@@ -579,6 +591,15 @@ func (c *ledgerServiceClient) GetStream(ctx context.Context, req *v1.GetStreamRe
 // GetStreamRoute calls streamjury.v1.LedgerService.GetStreamRoute.
 func (c *ledgerServiceClient) GetStreamRoute(ctx context.Context, req *v1.GetStreamRequest) (*v1.StreamRoute, error) {
 	response, err := c.getStreamRoute.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRunLogs calls streamjury.v1.LedgerService.GetRunLogs.
+func (c *ledgerServiceClient) GetRunLogs(ctx context.Context, req *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error) {
+	response, err := c.getRunLogs.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -788,6 +809,8 @@ type LedgerServiceHandler interface {
 	ListRelays(context.Context, *v1.ListRelaysRequest) (*v1.ListRelaysResponse, error)
 	GetStream(context.Context, *v1.GetStreamRequest) (*v1.Stream, error)
 	GetStreamRoute(context.Context, *v1.GetStreamRequest) (*v1.StreamRoute, error)
+	// GetRunLogs needs rules 4.
+	GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error)
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
@@ -912,6 +935,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetStreamRouteProcedure,
 		svc.GetStreamRoute,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetStreamRoute")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetRunLogsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetRunLogsProcedure,
+		svc.GetRunLogs,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetRunLogs")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListStreamsHandler := connect.NewUnaryHandlerSimple(
@@ -1076,6 +1105,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetStreamHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStreamRouteProcedure:
 			ledgerServiceGetStreamRouteHandler.ServeHTTP(w, r)
+		case LedgerServiceGetRunLogsProcedure:
+			ledgerServiceGetRunLogsHandler.ServeHTTP(w, r)
 		case LedgerServiceListStreamsProcedure:
 			ledgerServiceListStreamsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAuditTargetProcedure:
@@ -1183,6 +1214,10 @@ func (UnimplementedLedgerServiceHandler) GetStream(context.Context, *v1.GetStrea
 
 func (UnimplementedLedgerServiceHandler) GetStreamRoute(context.Context, *v1.GetStreamRequest) (*v1.StreamRoute, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetStreamRoute is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetRunLogs is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error) {

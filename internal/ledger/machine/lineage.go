@@ -40,6 +40,7 @@ func (m *Machine) startLineage(lineage *apiv1.Lineage) error {
 		}
 		m.beaconState = beacon.DiscardKey(m.beaconState, holders)
 	}
+	m.state.RecordRestore(protocol.Timestamp(lineage.StartedAtMs))
 	m.lineages = append(slices.Clip(m.lineages), lineage)
 	return nil
 }

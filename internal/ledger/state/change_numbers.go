@@ -99,6 +99,7 @@ func (t *stream) appendSettingChangeNumbers(numbers []*uint64, update *apiv1.Str
 	appendIf(update.RelayCount != nil, &t.RelayCountChangeNumber)
 	appendIf(update.DeadlineMs != nil, &t.DeadlineChangeNumber)
 	appendIf(update.PublisherKey != nil, &t.PublisherChangeNumber)
+	appendIf(update.MaxOfflineMs != nil, &t.MaxOfflineChangeNumber)
 	appendIf(update.DeclaredMessagesPerS != nil, &t.DeclaredRateChangeNumber)
 	return numbers
 }

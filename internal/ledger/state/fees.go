@@ -37,6 +37,9 @@ func (s *State) CheckFee(checked transaction.Checked) error {
 	if first, exists := s.findFirstCopy(checked); exists {
 		return s.checkExtensionFee(first, checked)
 	}
+	if s.isFreeRunUpdate(checked) {
+		return nil
+	}
 	// Only a staked relay's vote or flag can succeed without the means for a fee: a join needs its stake.
 	r := s.relaysByNodeKey[checked.Signer]
 	isJoin := checked.Body.GetJoinRelay() != nil

@@ -90,7 +90,7 @@ func (s *State) GetBalance(key identity.PublicKey) protocol.Amount {
 // API may refuse it without writing to the log.
 func (s *State) IsKnownSigner(key identity.PublicKey) bool {
 	_, hasAccount := s.balances[key]
-	return hasAccount || s.relaysByNodeKey[key] != nil || s.IsTrustedKey(key) || s.awaitsReportOfReplacedKey(key)
+	return hasAccount || s.relaysByNodeKey[key] != nil || s.IsTrustedKey(key) || s.awaitsReportOfReplacedKey(key) || s.mayEndRuns(key)
 }
 
 // IsTrustedKey reports whether key is the admin's, or the own, service or publisher key of an admitted sponsor.
@@ -198,7 +198,9 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 // GetLastRoute returns nil unless the stream has closed under rules 3. The route has the version of the closed record.
 func (s *State) GetLastRoute(id protocol.StreamID) *apiv1.StreamRoute {
 	if found := lookUp(s.streams, id); found != nil && len(found.LastRelayIds) > 0 {
-		return s.newRoute(found, found.LastRelayIds)
+		route := s.newRoute(found, found.LastRelayIds)
+		route.LastRun = s.getLastRun(found)
+		return route
 	}
 	return nil
 }
@@ -224,6 +226,7 @@ func (s *State) newRoute(found *stream, relayIDs []uint32) *apiv1.StreamRoute {
 		PayPerEpoch:           record.Settings.PayPerEpoch,
 		DeclaredMessagesPerS:  record.Settings.DeclaredMessagesPerS,
 		KeyChange:             found.KeyChange.CloneVT(),
+		FormerPublishers:      (&apiv1.RunLog{FormerPublishers: found.RunLog.GetFormerPublishers()}).CloneVT().FormerPublishers,
 	}
 	previousIndex := max(0, len(found.FormerPublisherKeys)-1)
 	for _, key := range found.FormerPublisherKeys[max(0, previousIndex-protocol.MaxEarlierKeyCount):previousIndex] {

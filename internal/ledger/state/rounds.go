@@ -51,6 +51,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	s.renewFreeUnits(previousTimeMs)
 	s.expireUnobservedPeriods()
 	s.requests.removeExpired(s.header.TimeMs)
+	s.dateSupersededRuns(now)
 	s.markAbsentRelays()
 	if s.rules.skipsCatchUpRounds && s.GetTime() < now {
 		s.skipCourtRound()

@@ -4,6 +4,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 )
 
 // StreamObservation is what the ledger knows about a stream at its present time.
@@ -20,6 +21,8 @@ type StreamObservation struct {
 	RateReportedAtMs, AudienceReportedAtMs int64
 	// HasReportTimes is false under rules 1, where no report is known to be current.
 	HasReportTimes, IsRateCurrent, IsAudienceCurrent bool
+	// HasRunEnded means that the last publisher has closed, or was declared dead.
+	HasRunEnded bool
 }
 
 // ObserveStream allocates nothing, so a query can call it for every stream.
@@ -38,6 +41,7 @@ func (s *State) observeTraffic(observed *stream) StreamObservation {
 	result := StreamObservation{Record: observed.Record, HasReportTimes: s.rules.recordsReportTimes}
 	result.RateReportedAtMs, result.AudienceReportedAtMs = s.getConfirmationTimesMs(observed.Record)
 	result.IsRateCurrent, result.IsAudienceCurrent = s.isReportCurrent(result.RateReportedAtMs), s.isReportCurrent(result.AudienceReportedAtMs)
+	result.HasRunEnded = runlog.IsFinished(runlog.GetLastRun(observed.RunLog))
 	for position, relayID := range observed.Record.RelayIds {
 		holder := lookUp(s.relays, relayID)
 		if holder == nil {

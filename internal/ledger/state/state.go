@@ -57,6 +57,7 @@ type State struct {
 	leavingRelays      idSet[protocol.RelayID]
 	vacantStreams      idSet[protocol.StreamID] // Streams that wait for the next draw.
 	starvedStreams     idSet[protocol.StreamID]
+	undatedRunLogs     idSet[protocol.StreamID] // Streams with a superseded run that the next seal gives its lease end.
 	totals             totals
 
 	// beaconState belongs to the machine. It is nil in a simulation that has no beacon.
@@ -139,6 +140,7 @@ func newEmptyState(initial *apiv1.Genesis) (*State, error) {
 		absentRelays:       make(idSet[protocol.RelayID]),
 		leavingRelays:      make(idSet[protocol.RelayID]),
 		vacantStreams:      make(idSet[protocol.StreamID]),
+		undatedRunLogs:     make(idSet[protocol.StreamID]),
 		starvedStreams:     make(idSet[protocol.StreamID]),
 	}, nil
 }

@@ -25,6 +25,8 @@ func ValidateStreamSettings(settings *apiv1.StreamSettings) error {
 		return fmt.Errorf("pay_per_epoch is %d, expected 1 to %d", settings.PayPerEpoch, genesis.MaxSupply)
 	case settings.DeadlineMs < MinDeadlineMs || settings.DeadlineMs > MaxDeadlineMs:
 		return fmt.Errorf("deadline_ms is %d, expected %d to %d", settings.DeadlineMs, MinDeadlineMs, MaxDeadlineMs)
+	case settings.MaxOfflineMs != 0 && (settings.MaxOfflineMs < minOfflineMs || settings.MaxOfflineMs > maxOfflineMs):
+		return fmt.Errorf("max_offline_ms is %d, expected %d to %d", settings.MaxOfflineMs, minOfflineMs, maxOfflineMs)
 	}
 	return checkNoUnknownFields(settings)
 }
@@ -111,6 +113,9 @@ func CheckRepeatedOrder(existing *apiv1.Stream, order *apiv1.StreamOrder) error 
 	current, ordered := existing.Settings, order.Settings
 	if current.EqualVT(ordered) || getUpdatedSettings(existing, new(apiv1.StreamUpdate)).EqualVT(ordered) {
 		return nil
+	}
+	if current.MaxOfflineMs != ordered.MaxOfflineMs {
+		return transaction.Reject(transaction.Conflict, "stream %q exists with max_offline_ms %d, which only an update changes; the order has %d", current.Name, current.MaxOfflineMs, ordered.MaxOfflineMs)
 	}
 	return transaction.Reject(transaction.Conflict,
 		"stream %q exists with different settings, which only an update changes: it has %s, declared_messages_per_s %d; the order has %s, declared_messages_per_s %d",

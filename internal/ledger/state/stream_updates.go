@@ -53,6 +53,7 @@ func getUpdatedSettings(record *apiv1.Stream, update *apiv1.StreamUpdate) *apiv1
 	settings.RelayCount = *cmp.Or(update.RelayCount, new(cmp.Or(record.NextRelayCount, settings.RelayCount)))
 	settings.DeadlineMs = *cmp.Or(update.DeadlineMs, &settings.DeadlineMs)
 	settings.DeclaredMessagesPerS = *cmp.Or(update.DeclaredMessagesPerS, &settings.DeclaredMessagesPerS)
+	settings.MaxOfflineMs = *cmp.Or(update.MaxOfflineMs, &settings.MaxOfflineMs)
 	if update.PublisherKey != nil {
 		settings.PublisherKey = slices.Clone(update.PublisherKey)
 	}
@@ -66,12 +67,14 @@ func (s *State) changeSettings(changed *stream, settings *apiv1.StreamSettings) 
 		s.unindexPublisher(changed)
 		record.PreviousPublisherKey, current.PublisherKey = current.PublisherKey, settings.PublisherKey
 		s.retirePreviousPublisherKey(changed)
+		s.recordFormerPublisher(changed)
 		s.awaitReportOfPreviousKey(changed)
 		changed.KeyChange = s.newKeyChange()
 		s.indexPublisher(changed)
 		s.inheritUsedFreeUnits(identity.PublicKey(record.PreviousPublisherKey), changed.getPublisherKey())
 	}
 	current.DeadlineMs, current.DeclaredMessagesPerS = settings.DeadlineMs, settings.DeclaredMessagesPerS
+	changed.setMaxOffline(settings.MaxOfflineMs)
 	record.NextPayPerEpoch, record.NextRelayCount = 0, 0
 	if settings.PayPerEpoch != current.PayPerEpoch {
 		record.NextPayPerEpoch = settings.PayPerEpoch

@@ -68,6 +68,7 @@ func (s *State) addStream(stored *statepb.StreamState) *stream {
 	owner.streamIDs = append(owner.streamIDs, added.getID())
 	owner.streamsByName[settings.Name] = added
 	s.indexPublisher(added)
+	s.indexRunLog(added)
 	if added.isLive() {
 		s.liveStreams = append(s.liveStreams, added)
 		s.totals.liveStreamCount++

@@ -55,7 +55,7 @@ func (s *State) CheckExpiry(body *apiv1.TransactionBody) error {
 
 // chargeAndApply returns a nil result for an accepted action without IDs. After a feeError nothing has changed.
 func (s *State) chargeAndApply(checked transaction.Checked) (result *apiv1.TransactionResult, feeError error) {
-	isExempt := s.isExemptIfAccepted(checked)
+	isExempt := s.isExemptIfAccepted(checked) || s.isFreeRunUpdate(checked)
 	if !isExempt {
 		if err := s.chargeFee(checked); err != nil {
 			return nil, err
@@ -120,6 +120,8 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return s.closeStreams(signer, action.CloseStreams.GetStreamIds())
 	case *apiv1.TransactionBody_UpdateStreams:
 		return nil, s.updateStreams(signer, action.UpdateStreams.GetUpdates())
+	case *apiv1.TransactionBody_UpdateRuns:
+		return nil, s.updateRuns(signer, action.UpdateRuns.GetUpdates())
 	case *apiv1.TransactionBody_ReportService:
 		return nil, s.reportService(signer, action.ReportService.GetRecords())
 	case *apiv1.TransactionBody_ReportPublishRates:

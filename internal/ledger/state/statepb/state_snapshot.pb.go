@@ -1529,8 +1529,11 @@ type StreamState struct {
 	DeclaredRateChangeNumber uint64 `protobuf:"varint,23,opt,name=declared_rate_change_number,json=declaredRateChangeNumber,proto3" json:"declared_rate_change_number,omitempty"`
 	// Of the last CreateStreams that opened or matched the stream.
 	CreationChangeNumber uint64 `protobuf:"varint,24,opt,name=creation_change_number,json=creationChangeNumber,proto3" json:"creation_change_number,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Rules 4. Absent until its first change.
+	RunLog                 *v1.RunLog `protobuf:"bytes,60,opt,name=run_log,json=runLog,proto3" json:"run_log,omitempty"`
+	MaxOfflineChangeNumber uint64     `protobuf:"varint,61,opt,name=max_offline_change_number,json=maxOfflineChangeNumber,proto3" json:"max_offline_change_number,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1720,6 +1723,20 @@ func (x *StreamState) GetDeclaredRateChangeNumber() uint64 {
 func (x *StreamState) GetCreationChangeNumber() uint64 {
 	if x != nil {
 		return x.CreationChangeNumber
+	}
+	return 0
+}
+
+func (x *StreamState) GetRunLog() *v1.RunLog {
+	if x != nil {
+		return x.RunLog
+	}
+	return nil
+}
+
+func (x *StreamState) GetMaxOfflineChangeNumber() uint64 {
+	if x != nil {
+		return x.MaxOfflineChangeNumber
 	}
 	return 0
 }
@@ -2520,7 +2537,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xbd\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xbd\n" +
 	"\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
@@ -2659,7 +2676,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\x87\t\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xf2\t\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -2685,7 +2702,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x16deadline_change_number\x18\x15 \x01(\x04R\x14deadlineChangeNumber\x126\n" +
 	"\x17publisher_change_number\x18\x16 \x01(\x04R\x15publisherChangeNumber\x12=\n" +
 	"\x1bdeclared_rate_change_number\x18\x17 \x01(\x04R\x18declaredRateChangeNumber\x124\n" +
-	"\x16creation_change_number\x18\x18 \x01(\x04R\x14creationChangeNumberJ\x04\b\r\x10\x0e\"q\n" +
+	"\x16creation_change_number\x18\x18 \x01(\x04R\x14creationChangeNumber\x12.\n" +
+	"\arun_log\x18< \x01(\v2\x15.streamjury.v1.RunLogR\x06runLog\x129\n" +
+	"\x19max_offline_change_number\x18= \x01(\x04R\x16maxOfflineChangeNumberJ\x04\b\r\x10\x0e\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +
@@ -2791,12 +2810,13 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*v1.RelayCourtState)(nil),   // 31: streamjury.v1.RelayCourtState
 	(*v1.Stream)(nil),            // 32: streamjury.v1.Stream
 	(*v1.KeyChange)(nil),         // 33: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 34: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 35: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 36: streamjury.v1.Sponsor
-	(*v1.KeyEscrow)(nil),         // 37: streamjury.v1.KeyEscrow
-	(*v1.CourtSnapshot)(nil),     // 38: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 39: streamjury.v1.Movement
+	(*v1.RunLog)(nil),            // 34: streamjury.v1.RunLog
+	(*v1.TransactionResult)(nil), // 35: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 36: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 37: streamjury.v1.Sponsor
+	(*v1.KeyEscrow)(nil),         // 38: streamjury.v1.KeyEscrow
+	(*v1.CourtSnapshot)(nil),     // 39: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 40: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	27, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
@@ -2829,29 +2849,30 @@ var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	19, // 27: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
 	33, // 28: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
 	18, // 29: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	29, // 30: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	17, // 31: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	17, // 32: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	34, // 33: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	25, // 34: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 35: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	35, // 36: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	23, // 37: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	22, // 38: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	36, // 39: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	37, // 40: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	1,  // 41: streamjury.v1.SnapshotRecord.sponsor_change_numbers:type_name -> streamjury.v1.SponsorChangeNumbers
-	9,  // 42: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	16, // 43: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	21, // 44: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	38, // 45: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	26, // 46: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	39, // 47: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	34, // 30: streamjury.v1.StreamState.run_log:type_name -> streamjury.v1.RunLog
+	29, // 31: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	17, // 32: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	17, // 33: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	35, // 34: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	25, // 35: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 36: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	36, // 37: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	23, // 38: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	22, // 39: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	37, // 40: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	38, // 41: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	1,  // 42: streamjury.v1.SnapshotRecord.sponsor_change_numbers:type_name -> streamjury.v1.SponsorChangeNumbers
+	9,  // 43: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	16, // 44: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	21, // 45: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	39, // 46: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	26, // 47: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	40, // 48: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }

@@ -518,6 +518,8 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.PublisherChangeNumber = m.PublisherChangeNumber
 	r.DeclaredRateChangeNumber = m.DeclaredRateChangeNumber
 	r.CreationChangeNumber = m.CreationChangeNumber
+	r.RunLog = m.RunLog.CloneVT()
+	r.MaxOfflineChangeNumber = m.MaxOfflineChangeNumber
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1842,6 +1844,12 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 		return false
 	}
 	if this.CreationChangeNumber != that.CreationChangeNumber {
+		return false
+	}
+	if !this.RunLog.EqualVT(that.RunLog) {
+		return false
+	}
+	if this.MaxOfflineChangeNumber != that.MaxOfflineChangeNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3782,6 +3790,25 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOfflineChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOfflineChangeNumber))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RunLog != nil {
+		size, err := m.RunLog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.CreationChangeNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationChangeNumber))
 		i--
@@ -5394,6 +5421,13 @@ func (m *StreamState) SizeVT() (n int) {
 	}
 	if m.CreationChangeNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationChangeNumber))
+	}
+	if m.RunLog != nil {
+		l = m.RunLog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxOfflineChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxOfflineChangeNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9801,6 +9835,61 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreationChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunLog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RunLog == nil {
+				m.RunLog = &v1.RunLog{}
+			}
+			if err := m.RunLog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOfflineChangeNumber", wireType)
+			}
+			m.MaxOfflineChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOfflineChangeNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
+)
+
+// GetRunLogs must stay linearizable, because its answer renews publishers' leases.
+func (s *service) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsRequest) (*apiv1.GetRunLogsResponse, error) {
+	if count := len(request.GetStreamIds()); count > runlog.MaxBatchSize {
+		return nil, newError(connect.CodeInvalidArgument, "stream_ids has %d elements, limit is %d", count, runlog.MaxBatchSize)
+	}
+	return queryState(ctx, s, func(ledger *state.State) (*apiv1.GetRunLogsResponse, error) {
+		if version := ledger.GetRulesVersion(); version < state.RunsRulesVersion {
+			return nil, newError(connect.CodeFailedPrecondition, "publishers need ledger rules %d, and the network has rules %d: the admin must activate them", state.RunsRulesVersion, version)
+		}
+		response := &apiv1.GetRunLogsResponse{TimeMs: int64(ledger.GetTime())}
+		for _, id := range request.GetStreamIds() {
+			response.Streams = append(response.Streams, ledger.GetStreamRuns(protocol.StreamID(id)))
+		}
+		return response, nil
+	})
+}

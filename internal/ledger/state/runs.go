@@ -1,0 +1,161 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
+)
+
+const (
+	// RunsRulesVersion is the first version of the rules that has run logs.
+	RunsRulesVersion = 4
+	// minOfflineMs outlasts an election of the ledger's leader, and maxOfflineMs is 30 days.
+	minOfflineMs = 5_000
+	maxOfflineMs = 30 * 24 * 3600 * 1000
+	// maxEndsPerUpdate covers a run and its predecessor.
+	maxEndsPerUpdate = 2
+)
+
+func (s *State) hasRunLogs() bool { return s.rules.version >= RunsRulesVersion }
+
+func validateRunUpdates(updates []*apiv1.RunUpdate) error {
+	if err := checkBatchSize("updates", len(updates)); err != nil {
+		return err
+	}
+	for index, update := range updates {
+		if index > 0 && update.GetStreamId() <= updates[index-1].GetStreamId() {
+			return transaction.Reject(transaction.Malformed, "updates[%d] has stream_id %d, expected more than %d", index, update.GetStreamId(), updates[index-1].GetStreamId())
+		}
+		if count := len(update.GetEnds()); count > maxEndsPerUpdate {
+			return transaction.Reject(transaction.LimitExceeded, "updates[%d] has %d ends, limit is %d", index, count, maxEndsPerUpdate)
+		}
+	}
+	return nil
+}
+
+func (s *State) updateRuns(signer identity.PublicKey, updates []*apiv1.RunUpdate) error {
+	if err := validateRunUpdates(updates); err != nil {
+		return err
+	}
+	for _, update := range updates {
+		if log := s.computeRunLog(signer, update); log != nil {
+			updated := lookUp(s.streams, update.StreamId)
+			updated.RunLog = log
+			s.indexRunLog(updated)
+		}
+	}
+	return nil
+}
+
+// computeRunLog returns the stream's log after update, or nil if that changes nothing.
+func (s *State) computeRunLog(signer identity.PublicKey, update *apiv1.RunUpdate) *apiv1.RunLog {
+	updated := lookUp(s.streams, update.GetStreamId())
+	if updated == nil {
+		return nil
+	}
+	log, isPublisher := cmp.Or(updated.RunLog.CloneVT(), new(apiv1.RunLog)), updated.getPublisherKey() == signer
+	hasChanged := isPublisher && updated.isOpen() && runlog.StartRun(log, update.Start, s.GetTime(), runlog.GetMaxOfflineMs(updated.Record.Settings))
+	for _, ended := range update.Ends {
+		if isPublisher || runlog.IsFormerKeyOf(log, signer[:], runlog.FindRun(log, ended.GetId())) {
+			hasChanged = runlog.EndRun(log, ended) || hasChanged
+		}
+	}
+	if bytes.Equal(lookUp(s.sponsors, updated.Record.SponsorId).Key, signer[:]) {
+		hasChanged = runlog.StopRuns(log, update.StoppedThroughGeneration) || hasChanged
+	}
+	if !hasChanged {
+		return nil
+	}
+	return log
+}
+
+// isFreeRunUpdate selects an UpdateRuns that changes a log for each of its fee units. Generations bound a stream to 16 starts
+// a second, and each run ends once.
+func (s *State) isFreeRunUpdate(checked transaction.Checked) bool {
+	updates, unpaidCount := checked.Body.GetUpdateRuns().GetUpdates(), checked.CountFeeUnits()
+	if len(updates) == 0 || validateRunUpdates(updates) != nil {
+		return false
+	}
+	for _, update := range updates {
+		if s.computeRunLog(checked.Signer, update) == nil {
+			continue
+		}
+		if unpaidCount--; unpaidCount == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// mayEndRuns includes a publisher key that has been replaced on all of its streams.
+func (s *State) mayEndRuns(key identity.PublicKey) bool {
+	return s.hasRunLogs() && s.publishers[key] != nil
+}
+
+func (s *State) indexRunLog(indexed *stream) {
+	if runlog.NeedsSeal(indexed.RunLog) {
+		s.undatedRunLogs.add(indexed.getID())
+	}
+}
+
+// dateSupersededRuns takes the seal's own time, which the ledger's reaches only after several seals that settle an outage.
+func (s *State) dateSupersededRuns(now protocol.Timestamp) {
+	for id := range s.undatedRunLogs {
+		runlog.DateSupersededRuns(lookUp(s.streams, id).RunLog, max(now, s.GetTime()))
+	}
+	clear(s.undatedRunLogs)
+}
+
+func (t *stream) ensureRunLog() *apiv1.RunLog {
+	t.RunLog = cmp.Or(t.RunLog, new(apiv1.RunLog))
+	return t.RunLog
+}
+
+func (t *stream) setMaxOffline(maxOfflineMs int64) {
+	t.Record.Settings.MaxOfflineMs = maxOfflineMs
+	runlog.RaiseMaxOffline(t.RunLog, runlog.GetMaxOfflineMs(t.Record.Settings))
+}
+
+func (s *State) recordFormerPublisher(changed *stream) {
+	if s.hasRunLogs() {
+		runlog.RecordFormerPublisher(changed.ensureRunLog(), changed.Record.PreviousPublisherKey, s.GetTime())
+	}
+}
+
+// RecordRestore notes that the history continues from a backup, which may lack runs that still confirm messages.
+func (s *State) RecordRestore(restoredAt protocol.Timestamp) {
+	for _, live := range s.liveStreams {
+		if s.hasRunLogs() && live.isOpen() {
+			runlog.RecordRestore(live.ensureRunLog(), restoredAt, runlog.GetMaxOfflineMs(live.Record.Settings))
+			s.indexRunLog(live)
+		}
+	}
+}
+
+// getLastRun returns StreamRoute.last_run.
+func (s *State) getLastRun(closed *stream) *apiv1.Run {
+	if !s.hasRunLogs() {
+		return nil
+	}
+	return cmp.Or(runlog.GetLastRun(closed.RunLog).CloneVT(), &apiv1.Run{End: new(apiv1.RunEnd)})
+}
+
+// GetStreamRuns returns an empty message for an unknown ID.
+func (s *State) GetStreamRuns(id protocol.StreamID) *apiv1.StreamRuns {
+	found := lookUp(s.streams, id)
+	if found == nil {
+		return new(apiv1.StreamRuns)
+	}
+	settings := found.Record.Settings
+	runs := &apiv1.StreamRuns{Name: settings.Name, MaxOfflineMs: runlog.GetMaxOfflineMs(settings), Log: found.RunLog.CloneVT()}
+	if found.isOpen() {
+		runs.PublisherKey = slices.Clone(settings.PublisherKey)
+	}
+	return runs
+}

@@ -1,0 +1,67 @@
+# The ledger orders publishers' runs
+
+## Problem
+
+In wire 2 nobody records who publishes. Any majority of any route can confirm a run, so every absent relay may hide one.
+About 2,650 lines of witnesses, minority runs, branches, proof exchanges and polls tried to prove that none exists. They
+still lost a confirmed message silently in a lasting partition, gave seven other wrong results, and their polls cost
+14,600 TLS handshakes a second at full scale.
+
+## Model
+
+A *run* is one publisher's session on one stream, named by a random ID. It numbers its messages
+`generation << 26 | index`; a *generation* is a network time in sixteenths of a second. For each stream the ledger keeps a
+*run log*: the highest generation given out, the last two runs, and each earlier run that may still confirm.
+
+1. **Register.** The publisher reads the log, submits a start, and reads again. The start is a compare-and-swap on the
+   log's generation, under the current key of an open stream, at most 30 s ahead of the ledger's time. The run's first
+   frames name the predecessor's last message, or say *uncertain*. An empty run passes on what it was given.
+2. **Lease.** A message is confirmed when a majority of the publisher's route has acknowledged it, and it was published
+   before the end of a *lease*: 99% of `max_offline` from **sending** a linearizable read that showed the run last in the
+   log. The lease runs on the monotonic and on the wall clock, and ends with the earlier, so a suspension counts.
+3. **End.** A publisher that closes, or learns of a takeover, a key replacement or a closure, publishes nothing more and
+   records its last message. `Close` also signs a `RunEnd` for the relays, and a successor submits one that only they have.
+4. **Overlap.** A superseded run without an end may confirm until `max_offline` after the **first seal that follows** its
+   successor's start (the ledger's time is stale after an outage). A successor with the same lock ID (boot ID, device and
+   inode of the state directory's lock) or the sponsor ends that early. Later runs' frames say *overlapping* until a read shows none.
+5. **Report.** A subscriber follows the chain of `previous` numbers, and repairs or reports holes. It reports a possible
+   gap at an uncertain frame, when its head is above `previous`, and from 0 when it starts at an overlapping frame.
+6. **Without the ledger** a publisher starts a *provisional* run after 2 s. Its frames give one possible gap through the end
+   of their generation. It is confirmed if the ledger later accepts that generation, and is superseded otherwise.
+7. **Renumber.** Relays forward the highest generation, and state it, or a higher cursor of a subscriber, in their
+   acknowledgements. A run that is still last in the log 5 s later moves to a higher generation: the same entry and lease,
+   without a pause or a gap. The 5 s let a live provisional standby register first, and limit false hints.
+8. **Close.** The last grant has the last run. A subscriber repairs up to its end. If it has none, the subscriber waits
+   10 s for one from an issuer or a relay, and then reports a possible gap.
+9. **Restore.** A restore adds an anonymous unended run to every open stream, 30 s ahead. Publishers register again.
+
+Relays store nothing, and safety does not depend on them. A move needs no agreement.
+
+## What the earlier models left out
+
+| Case | Rule |
+|---|---|
+| Stolen key | Routes give each former key its last generation, so the generation selects the one key that verifies a frame. Nothing is rewound. Relays take no new frame of a former key. A subscriber that followed the thief above the real run gets a gap that covers that run, after a renumbering. Until the replacement the thief can forge ends, so P9 does not hold for that key's runs. |
+| Future generations | The ledger allows 30 s, relays and subscribers 60 s. |
+| Clock drift | Up to 1% between a publisher and the ledger. A cloned memory image, or a ledger clock that jumps ahead, is outside the model. |
+| Index overflow | A run renumbers at half of its 2^26 numbers, so at least 33 million messages are confirmed in an outage. At the limit it turns provisional. |
+| Change of `max_offline` | A run keeps the greatest value that it may have read. |
+| Crash loops | The log has at most 16 runs. The oldest two merge into an anonymous one. |
+| Start order | A publisher that has not registered yields to an unended run that began over 5 s after its own start. |
+| Fees | A transaction is free if it changes at least one log for each fee unit. Generations bound such changes to 16 starts a second. One transaction has 1,000 streams. |
+| Migration | Generations were already times, so stored sequence numbers and cursors stay below new ones. Every log starts empty: a cursor of wire 2 gets one possible gap. `runs.json` and `sequences.json` are no longer read. Wire 3 has its own signature domain. |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A ledger read in each `Flush` | Applications that flush would stop during a partition. |
+| Fence the old route's relays | It only shortens the overlap, fails with one dead relay, and needs relays that never lose a disk. |
+| End and start in one transaction to renumber | The publisher would pause until the answer, and for good if the answer is lost in an outage. |
+| Let numbers run on into later generations | A superseded fast run can reach its successor's numbers. |
+| Run changes in the routes | Each short `publish` would wake every relay's watch. |
+
+## Deleted
+
+Claims, witnesses, minority runs, start stamps, route changes by agreement, stated routes, fork ends, branches, proof
+exchanges, closure notices, branch polls, held output, rewinds, the relay's run file and its digest, and the values hidden in key IDs and run IDs.
