@@ -4359,7 +4359,7 @@ var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
+	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
 	"\rSubmitRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\"\\\n" +
 	"\x0eSubmitResponse\x12J\n" +
@@ -4704,7 +4704,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\x8e\x17\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\xe1\x17\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4724,7 +4724,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
 	"ListRelays\x12 .streamjury.v1.ListRelaysRequest\x1a!.streamjury.v1.ListRelaysResponse\x12C\n" +
 	"\tGetStream\x12\x1f.streamjury.v1.GetStreamRequest\x1a\x15.streamjury.v1.Stream\x12M\n" +
-	"\x0eGetStreamRoute\x12\x1f.streamjury.v1.GetStreamRequest\x1a\x1a.streamjury.v1.StreamRoute\x12T\n" +
+	"\x0eGetStreamRoute\x12\x1f.streamjury.v1.GetStreamRequest\x1a\x1a.streamjury.v1.StreamRoute\x12Q\n" +
+	"\n" +
+	"GetRunLogs\x12 .streamjury.v1.GetRunLogsRequest\x1a!.streamjury.v1.GetRunLogsResponse\x12T\n" +
 	"\vListStreams\x12!.streamjury.v1.ListStreamsRequest\x1a\".streamjury.v1.ListStreamsResponse\x12R\n" +
 	"\x0eGetAuditTarget\x12$.streamjury.v1.GetAuditTargetRequest\x1a\x1a.streamjury.v1.AuditTarget\x12=\n" +
 	"\aGetCase\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x13.streamjury.v1.Case\x12E\n" +
@@ -4852,17 +4854,19 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*RelayQuality)(nil),               // 86: streamjury.v1.RelayQuality
 	(*StreamRoute)(nil),                // 87: streamjury.v1.StreamRoute
 	(*Event)(nil),                      // 88: streamjury.v1.Event
-	(*Genesis)(nil),                    // 89: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 90: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 91: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 92: streamjury.v1.KeyEscrow
-	(*AuditTarget)(nil),                // 93: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 94: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 95: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 96: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 97: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 98: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 99: streamjury.v1.InclusionProof
+	(*GetRunLogsRequest)(nil),          // 89: streamjury.v1.GetRunLogsRequest
+	(*Genesis)(nil),                    // 90: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 91: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 92: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 93: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 94: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 95: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 96: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 97: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 98: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 99: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 100: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 101: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	65,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
@@ -4944,66 +4948,68 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	21,  // 76: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
 	23,  // 77: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
 	23,  // 78: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	24,  // 79: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 80: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 81: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 82: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	28,  // 83: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	30,  // 84: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	32,  // 85: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	33,  // 86: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	35,  // 87: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	38,  // 88: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	41,  // 89: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	41,  // 90: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 91: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	46,  // 92: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	48,  // 93: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	50,  // 94: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	51,  // 95: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	52,  // 96: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	53,  // 97: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	56,  // 98: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	60,  // 99: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	62,  // 100: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 101: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 102: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	89,  // 103: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 104: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	90,  // 105: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 106: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	91,  // 107: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	72,  // 108: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	92,  // 109: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 110: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	74,  // 111: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 112: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	76,  // 113: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	87,  // 114: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	25,  // 115: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	93,  // 116: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	79,  // 117: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	94,  // 118: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	29,  // 119: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	31,  // 120: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	95,  // 121: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	96,  // 122: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	37,  // 123: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	40,  // 124: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	43,  // 125: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	44,  // 126: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	97,  // 127: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	47,  // 128: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	49,  // 129: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	98,  // 130: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	99,  // 131: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	54,  // 132: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	54,  // 133: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	58,  // 134: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	61,  // 135: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	64,  // 136: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	101, // [101:137] is the sub-list for method output_type
-	65,  // [65:101] is the sub-list for method input_type
+	89,  // 79: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 80: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 81: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 82: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 83: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	28,  // 84: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	30,  // 85: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	32,  // 86: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	33,  // 87: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	35,  // 88: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	38,  // 89: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	41,  // 90: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	41,  // 91: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 92: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	46,  // 93: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	48,  // 94: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	50,  // 95: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	51,  // 96: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	52,  // 97: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	53,  // 98: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	56,  // 99: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	60,  // 100: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	62,  // 101: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 102: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 103: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	90,  // 104: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 105: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	91,  // 106: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 107: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	92,  // 108: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	72,  // 109: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	93,  // 110: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 111: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	74,  // 112: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 113: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	76,  // 114: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	87,  // 115: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	94,  // 116: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 117: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	95,  // 118: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	79,  // 119: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	96,  // 120: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	29,  // 121: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	31,  // 122: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	97,  // 123: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	98,  // 124: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	37,  // 125: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	40,  // 126: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	43,  // 127: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	44,  // 128: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	99,  // 129: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	47,  // 130: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	49,  // 131: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	100, // 132: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	101, // 133: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	54,  // 134: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	54,  // 135: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	58,  // 136: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	61,  // 137: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	64,  // 138: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	102, // [102:139] is the sub-list for method output_type
+	65,  // [65:102] is the sub-list for method input_type
 	65,  // [65:65] is the sub-list for extension type_name
 	65,  // [65:65] is the sub-list for extension extendee
 	0,   // [0:65] is the sub-list for field type_name
@@ -5020,6 +5026,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 	file_streamjury_v1_event_proto_init()
 	file_streamjury_v1_genesis_proto_init()
 	file_streamjury_v1_records_proto_init()
+	file_streamjury_v1_runs_proto_init()
 	file_streamjury_v1_transaction_proto_init()
 	file_streamjury_v1_ledger_service_proto_msgTypes[13].OneofWrappers = []any{
 		(*GetSponsorRequest_Id)(nil),

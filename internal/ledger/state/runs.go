@@ -130,11 +130,22 @@ func (s *State) recordFormerPublisher(changed *stream) {
 
 // RecordRestore notes that the history continues from a backup, which may lack runs that still confirm messages.
 func (s *State) RecordRestore(restoredAt protocol.Timestamp) {
+	if !s.hasRunLogs() {
+		return
+	}
+	s.header.RestoredAtMs = int64(restoredAt)
 	for _, live := range s.liveStreams {
-		if s.hasRunLogs() && live.isOpen() {
-			runlog.RecordRestore(live.ensureRunLog(), restoredAt, runlog.GetMaxOfflineMs(live.Record.Settings))
-			s.indexRunLog(live)
-		}
+		s.addForgottenRuns(live)
+	}
+}
+
+// addForgottenRuns also applies to a stream that is created soon after a restore. The lost history may have had one with the
+// same ID and name, whose publisher still runs.
+func (s *State) addForgottenRuns(restored *stream) {
+	restoredAt, maxOfflineMs := s.header.RestoredAtMs, runlog.GetMaxOfflineMs(restored.Record.Settings)
+	if restored.isOpen() && restoredAt != 0 && s.header.TimeMs < restoredAt+maxOfflineMs {
+		runlog.RecordRestore(restored.ensureRunLog(), protocol.Timestamp(restoredAt), maxOfflineMs)
+		s.indexRunLog(restored)
 	}
 }
 

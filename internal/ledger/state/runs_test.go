@@ -134,6 +134,12 @@ func TestRestoreAddsARunAboveEveryForgottenGeneration(t *testing.T) {
 	runs := network.getLog().GetRuns()
 	require.Len(t, runs, 2)
 	require.True(t, runlog.MayConfirm(runs[0], network.GetTime()))
+
+	network.CreateStreams(newOrder("forgotten", 5, 500, 5000))
+	require.Len(t, network.GetStreamRuns(2).GetLog().GetRuns(), 1)
+	network.SealAndReveal(restoredAt.Add(time.Hour))
+	network.CreateStreams(newOrder("new", 5, 500, 5000))
+	require.Nil(t, network.GetStreamRuns(3).GetLog())
 }
 
 func TestOnlyEffectiveRunUpdatesAreFree(t *testing.T) {

@@ -56,6 +56,7 @@ func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stre
 	if predecessor != nil {
 		opened.ClosureChangeNumber = predecessor.ClosureChangeNumber
 	}
+	s.addForgottenRuns(opened)
 	s.markRouteChanged(opened)
 	return opened
 }

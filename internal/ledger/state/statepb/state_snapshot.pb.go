@@ -66,8 +66,10 @@ type StateHeader struct {
 	ChangeCount uint64 `protobuf:"varint,63,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// Rules 3. Of the launch time and the admin key.
 	AdminChangeNumber uint64 `protobuf:"varint,64,opt,name=admin_change_number,json=adminChangeNumber,proto3" json:"admin_change_number,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rules 4. The time of the last restore from a backup, or 0.
+	RestoredAtMs  int64 `protobuf:"varint,65,opt,name=restored_at_ms,json=restoredAtMs,proto3" json:"restored_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -292,6 +294,13 @@ func (x *StateHeader) GetChangeCount() uint64 {
 func (x *StateHeader) GetAdminChangeNumber() uint64 {
 	if x != nil {
 		return x.AdminChangeNumber
+	}
+	return 0
+}
+
+func (x *StateHeader) GetRestoredAtMs() int64 {
+	if x != nil {
+		return x.RestoredAtMs
 	}
 	return 0
 }
@@ -2537,7 +2546,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xbd\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xe3\n" +
 	"\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
@@ -2571,7 +2580,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x14recent_interruptions\x18= \x03(\v2\x1b.streamjury.v1.InterruptionR\x13recentInterruptions\x12F\n" +
 	"\x13interrupted_periods\x18> \x03(\v2\x15.streamjury.v1.PeriodR\x12interruptedPeriods\x12!\n" +
 	"\fchange_count\x18? \x01(\x04R\vchangeCount\x12.\n" +
-	"\x13admin_change_number\x18@ \x01(\x04R\x11adminChangeNumber\"P\n" +
+	"\x13admin_change_number\x18@ \x01(\x04R\x11adminChangeNumber\x12$\n" +
+	"\x0erestored_at_ms\x18A \x01(\x03R\frestoredAtMs\"P\n" +
 	"\x14SponsorChangeNumbers\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\x04R\tadmission\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\x04R\bservices\"?\n" +

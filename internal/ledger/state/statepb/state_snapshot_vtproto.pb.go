@@ -47,6 +47,7 @@ func (m *StateHeader) CloneVT() *StateHeader {
 	r.LastContactRound = m.LastContactRound
 	r.ChangeCount = m.ChangeCount
 	r.AdminChangeNumber = m.AdminChangeNumber
+	r.RestoredAtMs = m.RestoredAtMs
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*v1.LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -1067,6 +1068,9 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 		return false
 	}
 	if this.AdminChangeNumber != that.AdminChangeNumber {
+		return false
+	}
+	if this.RestoredAtMs != that.RestoredAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2455,6 +2459,13 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoredAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredAtMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.AdminChangeNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdminChangeNumber))
@@ -4892,6 +4903,9 @@ func (m *StateHeader) SizeVT() (n int) {
 	if m.AdminChangeNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdminChangeNumber))
 	}
+	if m.RestoredAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredAtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6484,6 +6498,25 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdminChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredAtMs", wireType)
+			}
+			m.RestoredAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
