@@ -34,6 +34,7 @@ is the design on paper that preceded the code.
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
 | | [relay-heap-goal](relay-heap-goal.md) | A full history gets an eighth of its size as the collector's headroom |
 | | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
+| | [page-socket-limit](page-socket-limit.md) | 240 subscriptions a page, and iframes that free the sockets to a frozen relay |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
 | | [audit-driver-cost](audit-driver-cost.md) | Tickets in process or from one shard, and an unsubscribe behind the last ping |
 | | [adaptive-sentinel](adaptive-sentinel.md) | A sequential test that allows any sampling rate |

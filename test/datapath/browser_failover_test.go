@@ -43,8 +43,12 @@ func getProxyPath(proxied *testRelay) string {
 
 // openPageBehindProxy makes every relay's WebSocket URL a path of one proxy, which forwards a request if shouldForward returns true.
 func openPageBehindProxy(t *testing.T, shouldForward func(*http.Request) bool) *browserPage {
+	return openPageBehindTransport(t, shouldForward, http.DefaultTransport)
+}
+
+func openPageBehindTransport(t *testing.T, shouldForward func(*http.Request) bool, upstream http.RoundTripper) *browserPage {
 	n := startNetwork(t, longEpochOptions)
-	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+	forwarder := &httputil.ReverseProxy{Transport: upstream, Rewrite: func(request *httputil.ProxyRequest) {
 		request.SetURL(&url.URL{Scheme: "http", Host: "127.0.0.1:" + request.In.URL.Path[1:]})
 	}}
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

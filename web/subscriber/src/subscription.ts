@@ -14,7 +14,10 @@ export class Subscription implements AsyncIterable<Message | Gap> {
     this.deliveries = driver.readDeliveries();
   }
 
-  /** Obtains a ticket for a fresh key and connects to a relay. Every message published afterward is delivered, or covered by a Gap. */
+  /**
+   * Obtains a ticket for a fresh key and connects to a relay. Every message published afterward is delivered, or covered by a Gap.
+   * It throws a RangeError if the page has 240 subscriptions, of which one with liveBackup counts twice.
+   */
   static async open(options: SubscribeOptions): Promise<Subscription> {
     const driver = new Driver(parseOptions(options), await SubscriberKey.generate());
     await driver.start();

@@ -24,6 +24,7 @@ import { IssuerSession } from "./issuer.js";
 import type { Settings } from "./options.js";
 import { Receipts, type Statement } from "./receipts.js";
 import { CloseError, RelayLink } from "./relay_link.js";
+import { reserveSockets } from "./socket_budget.js";
 import { StatusWatcher } from "./status_watcher.js";
 
 /** Passes the events of sockets, timers and the issuer to the core, and executes its actions. */
@@ -47,6 +48,7 @@ export class Driver {
   /** Removes the event listeners at close. */
   private readonly lifetime = new AbortController();
   private readonly counters = { messageCount: 0, byteCount: 0, dialCount: 0, grantCount: 0 };
+  private releaseSockets: (() => void) | undefined;
   private linkError: Error | undefined;
   /** What the iteration throws after the last message. */
   private refusal: AccessError | undefined;
@@ -77,6 +79,7 @@ export class Driver {
   async start(): Promise<void> {
     const { signal, streamName, openTimeout } = this.settings;
     signal?.throwIfAborted();
+    this.releaseSockets = reserveSockets(this.settings.liveBackup ? 2 : 1);
     const untilClose = { signal: this.lifetime.signal };
     signal?.addEventListener("abort", () => void this.close(), untilClose);
     // Without a release, each reload would count in the stream's audience until its ticket expires.
@@ -232,6 +235,7 @@ export class Driver {
         return;
       case ActionKind.End:
         this.timer.cancel();
+        this.releaseSockets?.();
         return this.keeper.stop();
     }
   }

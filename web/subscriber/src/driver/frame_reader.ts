@@ -16,9 +16,8 @@ export class FrameReader {
         this.buffer = this.buffer.subarray(frame.length);
         return frame;
       }
-      const data = await this.socket.readMessage();
-      if (data === undefined) return undefined;
-      const bytes = data instanceof ArrayBuffer ? new Uint8Array(data) : data;
+      const bytes = await this.socket.readMessage();
+      if (bytes === undefined) return undefined;
       if (!(bytes instanceof Uint8Array)) throw new InvalidFrameError("WebSocket message is text, expected binary");
       this.buffer = this.buffer.length === 0 ? bytes : concatenateBytes(this.buffer, bytes);
     }

@@ -6,6 +6,7 @@ import { Condition } from "./condition.js";
 import { convertToError } from "./errors.js";
 import { getHandshakeQueue, type Handshake, type HandshakeQueue } from "./handshake_queue.js";
 import { RedialGate } from "./redial_gate.js";
+import { closeWebSocket, openWebSocket } from "./socket_budget.js";
 
 /** A WebSocket has no backpressure. Past this backlog it closes, and the subscription later resumes where it stopped. */
 const maxUnreadBytes = 4 << 20;
@@ -48,7 +49,7 @@ export class Socket implements Handshake {
     }
     let socket: WebSocket;
     try {
-      socket = this.socket = new WebSocket(this.url, protocolName);
+      socket = this.socket = openWebSocket(this.url, protocolName);
     } catch (error) {
       this.error = convertToError(error);
       return this.close();
@@ -66,8 +67,10 @@ export class Socket implements Handshake {
       this.close();
     };
     socket.onmessage = ({ data }: MessageEvent<ArrayBuffer | string>) => {
-      const size = messageOverhead + (typeof data === "string" ? data.length : data.byteLength);
-      this.messages.push({ data, size });
+      // An iframe's ArrayBuffer is no instance of the page's class.
+      const content = typeof data === "string" ? data : new Uint8Array(data);
+      const size = messageOverhead + content.length;
+      this.messages.push({ data: content, size });
       this.unreadByteCount += size;
       if (this.unreadByteCount > maxUnreadBytes) this.close();
       this.changed.notifyAll();
@@ -107,7 +110,7 @@ export class Socket implements Handshake {
 
   close(): void {
     this.isClosed = true;
-    this.socket?.close();
+    if (this.socket) closeWebSocket(this.socket);
     this.failPendingHandshake();
     this.handshakes.removeHandshake(this, false);
     this.changed.notifyAll();
