@@ -12,3 +12,6 @@ locks and of `relaylink` found no call that blocks under a lock.
 
 **Guess, unconfirmed.** Another test killed them. The checker ignores an exit by SIGKILL, other scripts on that machine killed stored process IDs at their end, and the IDs wrapped every few minutes.
 That does not explain why both had a live backup, as a third of the processes did.
+
+**Watchdog.** test/robustness runs a third of its subscriptions with a live backup. When one returns nothing for 60 s, it appends every goroutine's stack and
+the subscription's status to `stalled-subscription.txt` in the run's directory. The script that saw the stop is not part of the project; there, send the process SIGQUIT.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/streamjury/streamjury/subscriber"
 	"github.com/streamjury/streamjury/test/robustness/history"
@@ -62,8 +63,17 @@ func (r *run) startSubscriber(ctx context.Context, s *stream, options subscriber
 }
 
 func (r *run) recordMessages(ctx context.Context, subscription *subscriber.Subscription, record *history.Subscription) {
+	watchdog := time.AfterFunc(recoveryTimeout, func() {
+		if err := writeStallReport(r.Directory, func() string {
+			return fmt.Sprintf("stream %s: %v %+v", record.Stream, subscription.GetStatus(), subscription.GetStats())
+		}); err != nil && ctx.Err() == nil {
+			r.reportFailure("delivery", "write %s: %v", stallFileName, err)
+		}
+	})
+	defer watchdog.Stop()
 	for {
 		message, err := subscription.Next(ctx)
+		watchdog.Reset(recoveryTimeout)
 		gap, isGap := errors.AsType[*subscriber.GapError](err)
 		switch {
 		case err == nil:
