@@ -35,6 +35,8 @@ type interruption struct {
 	skippedCount int32
 	// isForwarded lets the ledger execute the request, whose answer is lost.
 	isForwarded bool
+	// intervene, if set, runs instead of the signal, and the request then reaches the ledger.
+	intervene func()
 }
 
 // runInterrupted runs a command through a proxy in front of node 1. The proxy has the node's key, so that the client keeps
@@ -50,6 +52,11 @@ func (f *fixture) runInterrupted(point interruption, arguments ...string) result
 	var seenCount atomic.Int32
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if point.procedure != "" && request.URL.Path != point.procedure || seenCount.Add(1) <= point.skippedCount {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		if point.intervene != nil {
+			point.intervene()
 			proxy.ServeHTTP(writer, request)
 			return
 		}

@@ -37,18 +37,23 @@ func submitInOrder(ctx context.Context, ledger *client.Client, signer identity.P
 	if err != nil {
 		return nil, err
 	}
-	body := transaction.NewBody(action)
-	if network.GetStatus().GetRulesVersion() >= 3 {
-		body.KnownChangeCount = new(network.Status.ChangeCount)
-	}
-	return ledger.Submit(ctx, signer, body)
+	return ledger.Submit(ctx, signer, newOrderedBody(network.GetStatus(), action))
 }
 
-// submitBatches submits the action that newAction returns for each batch of streams. participle says what that does to them.
-func submitBatches[Stream any](s *session, signer identity.PrivateKey, streams []Stream, participle string, newAction func([]Stream) transaction.Action) error {
+// newOrderedBody returns a transaction that every conflicting change after status supersedes.
+func newOrderedBody(status *apiv1.NetworkStatus, action transaction.Action) *apiv1.TransactionBody {
+	body := transaction.NewBody(action)
+	if status.GetRulesVersion() >= 3 {
+		body.KnownChangeCount = new(status.ChangeCount)
+	}
+	return body
+}
+
+// submitBatches calls submitBatch for each batch of streams. participle says what that does to them.
+func submitBatches[Stream any](s *session, streams []Stream, participle string, submitBatch func([]Stream) ([]uint64, error)) error {
 	reportProgress, appliedCount := s.newProgressReporter(), 0
 	for batch := range slices.Chunk(streams, state.MaxBatchSize) {
-		if _, err := s.submit(signer, newAction(batch)); err != nil && appliedCount > 0 {
+		if _, err := submitBatch(batch); err != nil && appliedCount > 0 {
 			return incompleteError{fmt.Errorf("%w\n%d of %d streams were %s; remove the cause, and repeat the command to continue", err, appliedCount, len(streams), participle)}
 		} else if err != nil {
 			return err

@@ -108,6 +108,8 @@ type streamImportCommand struct {
 
 // importPlan is what a stream list adds to the ledger.
 type importPlan struct {
+	// status precedes every query of the plan.
+	status       *apiv1.NetworkStatus
 	orders       []*apiv1.StreamOrder
 	createdCount int
 	// unchangedOrders cost nothing. Under rules 3 they are submitted to supersede a delayed closure of their streams.
@@ -134,9 +136,7 @@ func (c *streamImportCommand) Run(s *session) error {
 		return err
 	}
 	if !c.DryRun {
-		if err := submitBatches(s, key, slices.Concat(plan.orders, plan.unchangedOrders), "imported", func(batch []*apiv1.StreamOrder) transaction.Action {
-			return &apiv1.CreateStreams{Streams: batch}
-		}); err != nil {
+		if err := submitPlan(s, key, plan); err != nil {
 			return err
 		}
 	}
@@ -146,6 +146,17 @@ func (c *streamImportCommand) Run(s *session) error {
 		Add("cost", plan.cost).
 		Add("registration_fee", plan.registrationFee).
 		Add("dry_run", c.DryRun))
+}
+
+// submitPlan fails if a listed stream was closed after the plan's queries. Signing the batch again would recreate it.
+func submitPlan(s *session, key identity.PrivateKey, plan *importPlan) error {
+	return submitBatches(s, slices.Concat(plan.orders, plan.unchangedOrders), "imported", func(batch []*apiv1.StreamOrder) ([]uint64, error) {
+		ids, err := s.submitBody(key, newOrderedBody(plan.status, &apiv1.CreateStreams{Streams: batch}))
+		if client.GetRejectionCode(err) == transaction.Superseded {
+			err = fmt.Errorf("%w\na stream of the file was closed during the import; delete its row, or repeat the command to create it again", err)
+		}
+		return ids, err
+	})
 }
 
 func (c *streamImportCommand) readOrders(s *session) ([]*apiv1.StreamOrder, error) {
@@ -195,11 +206,11 @@ func warnAboutVacancies(s *session, orders []*apiv1.StreamOrder) error {
 }
 
 func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.StreamOrder) (*importPlan, error) {
-	existing, err := listStreamsByName(s, sponsorKey)
+	network, err := s.getNetwork()
 	if err != nil {
 		return nil, err
 	}
-	network, err := s.getNetwork()
+	existing, err := listStreamsByName(s, sponsorKey)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +225,7 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			openNamesByCell[foldSpaces(streamlist.NormalizeName(strings.TrimSpace(name)))] = name
 		}
 	}
-	plan, nameIndex := new(importPlan), newStreamNameIndex(existing)
+	plan, nameIndex := &importPlan{status: network.Status}, newStreamNameIndex(existing)
 	for _, order := range orders {
 		if order.Settings.Name, err = nameIndex.resolveOrderName(order.Settings.Name); err != nil {
 			return nil, err

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -90,6 +92,20 @@ func TestPartialChangeExitsWith1(t *testing.T) {
 		require.Equal(t, 1, partial.exitCode, partial.error)
 		require.Contains(t, partial.error, "1000 of 1001 streams were")
 		f.mustRun(strings.Fields(command)...)
+	}
+}
+
+func TestImportDoesNotRecreateAStreamThatIsClosedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	path := f.writeStreamList(0, "a,5,0\n")
+	for _, procedure := range []string{apiv1connect.LedgerServiceListRelaysProcedure, apiv1connect.LedgerServiceSubmitProcedure} {
+		require.EqualValues(t, 1, f.queryObject("stream", "import", path)["created_count"])
+		closeStream := sync.OnceFunc(func() { assert.Zero(t, f.run("stream", "close", "a").exitCode) })
+		refused := f.runInterrupted(interruption{procedure: procedure, intervene: closeStream}, "stream", "import", path)
+		require.Equal(t, 3, refused.exitCode, procedure)
+		require.Contains(t, refused.error, "was closed during the import")
+		require.NotEqual(t, "open", f.queryObject("stream", "show", "a")["status"])
 	}
 }
 

@@ -78,7 +78,8 @@ func (f ownStreamsSelector) changeStreams(s *session, countName string, skipsClo
 			submittedIDs = slices.Concat(streamIDs, closedIDs)
 		}
 	}
-	if err := submitBatches(s, key, submittedIDs, "changed", newAction); err != nil {
+	submitBatch := func(ids []uint32) ([]uint64, error) { return s.submit(key, newAction(ids)) }
+	if err := submitBatches(s, submittedIDs, "changed", submitBatch); err != nil {
 		return err
 	}
 	if len(f.Names) == 1 {

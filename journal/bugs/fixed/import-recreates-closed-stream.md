@@ -1,10 +1,8 @@
 # An import recreates a stream that is closed while it runs, and reports it as unchanged
 
-Status: open
+Status: fixed
 
-Known issue (Stalls and wrong reports): An import recreates a stream that is closed while it runs if its row has a `funding` of 0, and counts it as unchanged.
-
-**Found by** an independent test of the fix of [skipped-stream-supersedes-nothing](fixed/skipped-stream-supersedes-nothing.md), on real processes behind a proxy that delays transactions.
+**Found by** an independent test of the fix of [skipped-stream-supersedes-nothing](skipped-stream-supersedes-nothing.md), on real processes behind a proxy that delays transactions.
 
 **Symptom.** A row has a `funding` of 0 and names an open stream. `stream close` closes that stream after the import has read the ledger. The import creates a new stream of
 that name with an empty deposit, exits with 0, and counts the row in `unchanged_count`. The streams are those of a closure followed by an import, so only the counts are wrong.
@@ -13,6 +11,8 @@ With a `funding` above 0, or after a concurrent `stream update`, the import exit
 **Cause.** `planImport` (internal/cli/stream_create.go) submits an unchanged row with an expected cost of 0, which a new stream without funding has too. The closure supersedes the
 transaction, and `submit` (internal/cli/session_submit.go) signs it again without a new plan.
 
-**Not tried.** The import could plan again after it is superseded.
+**Fix.** The import reads the ledger's change count before its other queries, and signs every batch with that count, once. Any closure of a listed stream
+since then rejects the batch, also one before the signature, which the old code missed too. The import exits with 3 and names the cause.
+Planning again would recreate a stream that somebody has just closed, and an expected stream ID in each order would need new rules.
 
-**Test.** test/reproductions/tools/import-recreates-closed-stream.sh.
+**Test.** `TestImportDoesNotRecreateAStreamThatIsClosedWhileItRuns` in internal/cli.
