@@ -8,7 +8,6 @@ import (
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
-	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 type streamDeclareDeadCommand struct {
@@ -39,7 +38,10 @@ func (c *streamDeclareDeadCommand) Run(s *session) error {
 			}
 		}
 	}
-	if err := submitBatches(s, key, updates, "changed", func(batch []*apiv1.RunUpdate) transaction.Action { return &apiv1.UpdateRuns{Updates: batch} }); err != nil {
+	submitBatch := func(batch []*apiv1.RunUpdate) ([]uint64, error) {
+		return s.submit(key, &apiv1.UpdateRuns{Updates: batch})
+	}
+	if err := submitBatches(s, updates, "changed", submitBatch); err != nil {
 		return err
 	}
 	return s.printRecord(output.NewRecord("dead_run_count", runCount))

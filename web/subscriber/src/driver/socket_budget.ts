@@ -39,9 +39,7 @@ export function openWebSocket(url: string, protocol: string): WebSocket {
   const frame = unframedSockets.size >= maxUnframedSockets && typeof document !== "undefined" ? getFrame(url) : undefined;
   const realm = (frame?.element.contentWindow ?? globalThis) as typeof globalThis;
   const socket = new realm.WebSocket(url, protocol);
-  const sockets = frame?.sockets ?? unframedSockets;
-  sockets.add(socket);
-  socket.addEventListener("close", () => sockets.delete(socket));
+  (frame?.sockets ?? unframedSockets).add(socket);
   return socket;
 }
 
@@ -63,7 +61,9 @@ function getFrame(url: string): SocketFrame {
 
 /** Removes each empty frame and, at the browser's limit, each one whose sockets hang in their close. */
 function reclaimSockets(): void {
-  const isAtLimit = [...framesByUrl.values()].reduce((count, { sockets }) => count + sockets.size, unframedSockets.size) >= maxPageSockets;
+  const groups = [unframedSockets, ...[...framesByUrl.values()].map(({ sockets }) => sockets)];
+  for (const sockets of groups) sockets.forEach((socket) => socket.readyState === WebSocket.CLOSED && sockets.delete(socket));
+  const isAtLimit = groups.reduce((count, { size }) => count + size, 0) >= maxPageSockets;
   for (const [url, { element, sockets }] of framesByUrl) {
     const states = [...sockets].map(({ readyState }) => readyState);
     if (states.length === 0 || (isAtLimit && states.includes(WebSocket.CLOSING) && !states.includes(WebSocket.OPEN))) {
