@@ -58,6 +58,7 @@ is the design on paper that preceded the code.
 | | [receipt-rights](receipt-rights.md) | The issuer draws who may send receipts |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [dead-host-limit](dead-host-limit.md) | Restarts beside a dead host wait for it, because no rule can do better |
+| | [catch-up](catch-up.md) | A lagging node replays the missing records, and installs no peer's state |
 | | [large-sponsors](large-sponsors.md) | Cursors in lists, and watch updates that resume and repeat nothing |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |

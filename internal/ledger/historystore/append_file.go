@@ -2,17 +2,23 @@ package historystore
 
 import (
 	"errors"
+	"io"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // DiskBlockBytes is the unit in which a disk or a file system loses data.
 const DiskBlockBytes = 4096
 
+type storeFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
 // appendFile buffers writes at a logical end. Bytes beyond that end are left in the file and later overwritten.
 type appendFile struct {
-	file        vfs.File
+	file        storeFile
 	flushedSize int64
 	buffer      []byte
 }

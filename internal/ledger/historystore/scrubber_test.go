@@ -101,7 +101,7 @@ func TestRecordOfAnotherHistoryFailsTheStoreUntilItIsReplaced(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	store := createStore(t, fileSystem, 100)
 	var transfer bytes.Buffer
-	require.NoError(t, store.WriteRecords(&transfer, 100))
+	require.NoError(t, store.WriteRecords(&transfer, 0, 100))
 	file, err := fileSystem.OpenReadWrite("/history/records", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt(history.AppendFrame(nil, 0, bytes.ToUpper(createRecord(0))), 0)

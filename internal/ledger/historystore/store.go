@@ -25,6 +25,9 @@ const (
 	offsetsFileName = "offsets" // The end offset of each frame (8 bytes, big-endian).
 	hashesFileName  = "hashes"  // Every Merkle hash, in the order of tlog.StoredHashIndex.
 	markerFileName  = "intact.v1"
+	// progressFileName describes the records that an extension has added.
+	progressFileName = "progress"
+	stagedSuffix     = ".staged"
 
 	offsetSize = 8
 )
@@ -102,7 +105,7 @@ func (s *Store) createMarker() error {
 	if err != nil {
 		return fmt.Errorf("create history marker: %w", err)
 	}
-	return errors.Join(marker.Sync(), marker.Close(), s.syncDirectory(s.directory), s.syncDirectory(s.fs.PathDir(s.directory)))
+	return errors.Join(marker.Sync(), marker.Close(), syncDirectory(s.fs, s.directory), syncDirectory(s.fs, s.fs.PathDir(s.directory)))
 }
 
 // Append adds a record. It is durable after the next Sync.
@@ -259,17 +262,9 @@ func (s *Store) flushLocked() error {
 // markCorruptLocked fails the store, so that its node stops and fetches the history from a peer when it restarts.
 func (s *Store) markCorruptLocked(cause error) error {
 	if s.failure == nil {
-		s.failure = errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, cause), s.fs.Remove(s.getMarkerPath()), s.syncDirectory(s.directory))
+		s.failure = errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, cause), s.RemoveProgress(), s.fs.Remove(s.getMarkerPath()), syncDirectory(s.fs, s.directory))
 	}
 	return s.failure
-}
-
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (s *Store) listFiles() [3]*appendFile {

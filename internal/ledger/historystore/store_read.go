@@ -116,10 +116,10 @@ func (s *Store) ScanSurplusRecords(visit func(record []byte) bool) {
 	}
 }
 
-// WriteRecords writes the frames of the first recordCount records.
-func (s *Store) WriteRecords(writer io.Writer, recordCount uint64) error {
+// WriteRecords writes the frames of the records from startIndex up to but excluding endIndex.
+func (s *Store) WriteRecords(writer io.Writer, startIndex, endIndex uint64) error {
 	buffered := bufio.NewWriterSize(writer, history.IOBufferSize)
-	err := s.ScanRecords(0, recordCount, func(index uint64, record []byte) error {
+	err := s.ScanRecords(startIndex, endIndex, func(index uint64, record []byte) error {
 		_, err := buffered.Write(history.AppendFrame(buffered.AvailableBuffer(), index, record))
 		return err
 	})
@@ -205,5 +205,5 @@ func (s *Store) WriteExport(writer io.Writer, genesis *apiv1.Genesis, checkpoint
 	if err := history.WriteExportHeader(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint}); err != nil {
 		return err
 	}
-	return s.WriteRecords(writer, checkpoint.RecordCount)
+	return s.WriteRecords(writer, 0, checkpoint.RecordCount)
 }

@@ -167,7 +167,7 @@ func TestDamagedRecordBelowASnapshotOfTheSecondRelease(t *testing.T) {
 	restoreWithDamage := func(ledger *machinetest.Ledger, fileSystem vfs.FS, recordIndex uint64) error {
 		snapshot := removeDeferredFees(t, captureSnapshot(t, ledger.Machine, replica.ScopeLocal))
 		var frames bytes.Buffer
-		require.NoError(t, ledger.GetHistory().WriteRecords(&frames, recordIndex+1))
+		require.NoError(t, ledger.GetHistory().WriteRecords(&frames, 0, recordIndex+1))
 		file, err := fileSystem.OpenReadWrite("/history/records", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte{^frames.Bytes()[frames.Len()-1]}, int64(frames.Len()-1))

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
@@ -29,6 +30,8 @@ type Config struct {
 	FS    vfs.FS
 	Curve beacon.Curve
 }
+
+func (c Config) getNetworkID() protocol.NetworkID { return genesis.GetNetworkID(c.Genesis) }
 
 // Machine implements replica.StateMachine. It has no lock: a node that serves reads wraps Apply, Restore and
 // Reset in its own. The history store is safe for concurrent reads.
@@ -214,7 +217,7 @@ func (s snapshot) Save(writer io.Writer) error {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
 	if s.scope == replica.ScopeFull {
-		return s.store.WriteRecords(writer, s.state.Header.RecordCount)
+		return s.store.WriteRecords(writer, 0, s.state.Header.RecordCount)
 	}
 	return s.store.Sync()
 }

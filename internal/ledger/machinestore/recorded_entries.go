@@ -14,6 +14,9 @@ import (
 // the node. If all nodes ignored such a reveal as forged, they would agree on a new history.
 type recordedEntries map[protocol.Hash]struct{}
 
+// maxRecordedEntries exceeds the entries of a log between two snapshots. An interrupted catch-up may leave any number.
+const maxRecordedEntries = 1 << 20
+
 func readRecordedEntries(store *historystore.Store) recordedEntries {
 	entries := recordedEntries{}
 	store.ScanSurplusRecords(func(encoded []byte) bool {
@@ -22,7 +25,7 @@ func readRecordedEntries(store *historystore.Store) recordedEntries {
 			return false
 		}
 		entries[sha256.Sum256(record.Entry)] = struct{}{}
-		return true
+		return len(entries) < maxRecordedEntries
 	})
 	return entries
 }

@@ -11,13 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
@@ -102,10 +106,25 @@ func TestSoleSurvivorWithoutItsLogEntriesWaitsForARestore(t *testing.T) {
 	l.requireBalance(70, 1, 2, 3)
 }
 
+// storeFullSnapshot leaves the directory of node id as an older release does after a transfer, which stored a backup's bytes.
+func (l *administeredLedger) storeFullSnapshot(id protocol.ReplicaID) {
+	backup, network := l.takeBackup(), genesis.GetNetworkID(l.Genesis)
+	l.WipeNode(id)
+	reader, err := storage.NewSnapshotReader(bytes.NewReader(backup), network)
+	require.NoError(l.t, err)
+	store, err := storage.Open(vfs.Default, filepath.Join(l.GetDirectory(id), "replica"), network)
+	require.NoError(l.t, err)
+	require.NoError(l.t, store.Initialize(reader.Metadata, func(writer io.Writer) error {
+		_, err := io.Copy(writer, reader)
+		return err
+	}))
+	require.NoError(l.t, store.Close())
+}
+
 func TestSalvageTakesDamagedRecordsFromAReceivedSnapshot(t *testing.T) {
 	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute})
 	l.Fund(l.account, 70)
-	l.WipeNode(3)
+	l.storeFullSnapshot(3)
 	l.StartNode(3)
 	l.Fund(l.account, 7)
 	l.requireBalance(77, 3)

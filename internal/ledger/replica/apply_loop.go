@@ -44,7 +44,7 @@ func (r *Replica) runTask(task consensus.Task) error {
 	if task.Restore {
 		r.captures.cancelAndWait()
 		r.captures.reset(r.ctx)
-		r.config.Logger.Info("loading a peer's snapshot", "index", task.After.Position.Index)
+		r.config.Logger.Info("loading the state that catching up has computed", "index", task.After.Position.Index)
 	}
 	if err := r.applier.RunTask(task); err != nil {
 		return err

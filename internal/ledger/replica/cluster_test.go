@@ -71,6 +71,40 @@ func (m *listMachine) Restore(reader io.Reader) error {
 	return gob.NewDecoder(reader).Decode(&m.commands)
 }
 
+func (m *listMachine) GetHead() *replica.Head {
+	return &replica.Head{RecordCount: uint64(len(m.getCommands()))}
+}
+
+func (m *listMachine) HasPrefix(*replica.Head) (bool, error) { return true, nil }
+
+func (m *listMachine) WriteRecords(writer io.Writer, startIndex, endIndex uint64) error {
+	return gob.NewEncoder(writer).Encode(m.getCommands()[startIndex:endIndex])
+}
+
+func (m *listMachine) StartCatchUp() replica.CatchUp { return &listCatchUp{m.getCommands()} }
+
+type listCatchUp struct{ listSnapshot }
+
+func (c *listCatchUp) Open() (*replica.Head, error) {
+	return &replica.Head{RecordCount: uint64(len(c.listSnapshot))}, nil
+}
+
+func (c *listCatchUp) ReadRecords(source io.Reader, _ *replica.Head) error {
+	var commands []string
+	if err := gob.NewDecoder(source).Decode(&commands); err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
+	}
+	c.listSnapshot = append(c.listSnapshot, commands...)
+	return nil
+}
+
+func (c *listCatchUp) ReadFullSnapshot(source io.Reader) error {
+	c.listSnapshot = nil
+	return c.ReadRecords(source, nil)
+}
+
+func (c *listCatchUp) Discard() error { return replica.ErrBadTransfer }
+
 func (m *listMachine) Reset() error { return nil }
 
 func (m *listMachine) Verify() error { return nil }

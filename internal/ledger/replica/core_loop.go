@@ -85,7 +85,7 @@ func (r *Replica) dispatchOutput() {
 		r.transport.Send(envelope)
 	}
 	for _, offer := range output.SnapshotOffers {
-		r.applyJobs.put(applyJob{run: func() { r.sendSnapshot(offer) }})
+		r.postApplyJob(func() { r.startTransfer(offer) })
 	}
 	for _, task := range output.Tasks {
 		r.applyJobs.put(applyJob{task: task})

@@ -55,6 +55,8 @@ type Replica struct {
 	writes      *mailbox[consensus.Write]
 	applyJobs   *mailbox[applyJob]
 	captures    captureGroup
+	// catchUpMutex is held while a transfer arrives.
+	catchUpMutex sync.Mutex
 
 	recordedMemberships        *mailbox[*replicapb.Introduction]
 	isMembershipFileUnwritable atomic.Bool
@@ -128,7 +130,7 @@ func (r *Replica) open() (err error) {
 	r.transport, err = peer.New(peer.Config{
 		ID: config.ID, Key: config.Key, Network: config.Network, Listener: config.Listener, Dial: config.Dial,
 		Logger: config.Logger, DroppedEnvelopes: r.metrics.droppedEnvelopes,
-		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveSnapshot, GetIntroduction: r.introductions.find, OnIntroduction: r.checkIntroduction,
+		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveTransfer, GetIntroduction: r.introductions.find, OnIntroduction: r.checkIntroduction,
 		OnDisconnect: func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportDisconnect(id) }) },
 		OnReceiving:  func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportReceiving(id) }) },
 	})

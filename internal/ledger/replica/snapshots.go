@@ -2,14 +2,10 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
-	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
-	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // captureGroup runs the goroutines that write Captures, and ends them before the StateMachine is restored.
@@ -65,32 +61,6 @@ func (r *Replica) offerStagedSnapshot(staged consensus.StagedSnapshot, offer fun
 		}
 	}
 	return nil
-}
-
-func (r *Replica) sendSnapshot(offer *replicapb.Envelope) {
-	r.stopOnError(r.startCapture(ScopeFull, func(ctx context.Context, capture Capture) {
-		err := r.transport.SendSnapshot(ctx, offer, func(writer io.Writer) error { return capture.Encode(writer, r.config.Network) })
-		if err != nil {
-			r.config.Logger.Warn("snapshot transfer failed", "peer", offer.To, "error", err)
-		} else {
-			r.metrics.snapshots.WithLabelValues("sent").Inc()
-		}
-		r.completions.put(func() { r.core.ReportTransfer(protocol.ReplicaID(offer.To), err == nil) })
-	}))
-}
-
-func (r *Replica) receiveSnapshot(offer *replicapb.Envelope, source io.Reader) error {
-	staged, err := r.store.StageReceivedSnapshot(source)
-	if errors.Is(err, storage.ErrBadSource) {
-		r.config.Logger.Warn("snapshot was not received", "peer", offer.From, "error", err)
-		return err
-	}
-	if err == nil {
-		r.metrics.snapshots.WithLabelValues("received").Inc()
-		err = r.offerStagedSnapshot(staged, func() bool { return r.core.StepSnapshot(offer, staged) })
-	}
-	r.stopOnError(err)
-	return err
 }
 
 // Backup writes a self-contained, checksummed copy of everything that was acknowledged before the call.

@@ -15,11 +15,11 @@ type SnapshotScope int
 const (
 	// ScopeLocal may refer to the machine's own store instead of copying it. Only this node restores it.
 	ScopeLocal SnapshotScope = iota
-	// ScopeFull is self-contained. It is sent to a lagging or empty peer, and written as a backup.
+	// ScopeFull is self-contained. It is written as a backup, and sent to a lagging peer of an older release.
 	ScopeFull
 )
 
-// StateMachine is the replicated state. One goroutine calls all of its methods.
+// StateMachine is the replicated state. One goroutine calls all of its methods but HasPrefix and WriteRecords.
 //
 // Every start calls Restore, or Reset if there is no snapshot, and then applies the later entries again.
 // A store that the machine keeps on disk therefore needs no sync in Apply, and may be ahead of the snapshot.
@@ -39,6 +39,30 @@ type StateMachine interface {
 	Verify() error
 	// GetRequirements is called after each batch of entries, so it must be cheap.
 	GetRequirements() Requirements
+
+	// GetHead describes the records, from which the state follows, after the last Apply. It must be cheap.
+	GetHead() *Head
+	// HasPrefix reports whether the records begin with those of head. It fails if head is longer.
+	HasPrefix(head *Head) (bool, error)
+	// WriteRecords writes the records from startIndex up to but excluding endIndex, for a peer's CatchUp.
+	WriteRecords(writer io.Writer, startIndex, endIndex uint64) error
+	// StartCatchUp captures the state after the last Apply. It should return quickly.
+	StartCatchUp() CatchUp
+}
+
+// CatchUp computes a later state from a peer's records, beside the StateMachine and without changing it. An error that
+// wraps ErrBadTransfer ends the transfer, and any other stops the replica.
+type CatchUp interface {
+	// Open comes first, and returns the records that are held, by the StateMachine or from an earlier CatchUp.
+	Open() (*Head, error)
+	// ReadRecords continues with the output of a peer's WriteRecords, up to end.
+	ReadRecords(source io.Reader, end *Head) error
+	// ReadFullSnapshot continues with the records in a snapshot of ScopeFull.
+	ReadFullSnapshot(source io.Reader) error
+	// Discard forgets what an earlier CatchUp held, because the peer's history differs, and returns an error.
+	Discard() error
+	// Snapshot saves the computed state in ScopeLocal. Its Close keeps the progress for the next CatchUp.
+	Snapshot
 }
 
 // Snapshot is a point-in-time view of a StateMachine.

@@ -38,7 +38,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range []string{
 		"acknowledgement", "read", "settlement", "exhausted deposit", "repeated transaction", "round", "ejection", "election",
 		"kill", "power loss on all nodes", "disk wiped", "disk rolled back", "disk corrupted", "torn write",
-		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "key rotation completed",
+		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "transfer interrupted", "key rotation completed",
 		"restore", "lossless restore", "start on an abandoned lineage", "clone", "process superseded", "latent damage",
 		"record repaired", "step of all clocks", "rules activation", "node downgraded",
 	} {

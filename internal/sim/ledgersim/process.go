@@ -35,7 +35,7 @@ type process struct {
 	// unsavedCaptures each write one snapshot that was captured earlier.
 	unsavedCaptures []func()
 
-	isWriting, isApplying bool
+	isWriting, isApplying, isCatchingUp bool
 	// isDriverStepDue is set when an input of the driver has changed.
 	isDriverStepDue bool
 	driverStepAt    time.Duration

@@ -3,9 +3,9 @@ package ledgersim
 import (
 	"bytes"
 	"errors"
+	"io"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -50,34 +50,75 @@ func (p *process) offerStagedSnapshot(staged consensus.StagedSnapshot, isAccepte
 	}
 }
 
+// sendSnapshot runs a transfer in three events: the receiver opens it, the sender writes it, and the receiver reads it.
+// Either replica may apply entries in between.
 func (p *process) sendSnapshot(offer *replicapb.Envelope) {
-	w, to := p.world, p.world.getNode(offer.To)
+	if offer.SendsRecords {
+		p.openTransfer(offer, func(head *replica.Head, writer io.Writer) error {
+			return replica.SendRecords(writer, p.machine, head, func() (replica.TransferEnd, error) { return p.applier.GetTransferEnd(), nil })
+		})
+		return
+	}
 	p.startCapture(replica.ScopeFull, func(capture replica.Capture) {
 		var encoded bytes.Buffer
-		if err := capture.Encode(&encoded, w.networkID); errors.Is(err, historystore.ErrAwaitsRepair) {
-			p.core.ReportTransfer(to.id, false)
-			return
-		} else if err != nil {
-			p.handleError(err)
-			return
-		}
-		isDelivered := false
-		transferTime := w.network.drawDelay() + w.drawDuration(0, 500*time.Millisecond)
-		w.schedule(transferTime, func() {
-			if recipient := to.findRecipient(p.node); recipient != nil && recipient.hasPeer(p.node) && w.network.canSend(p, to) {
-				recipient.runNow(func() { isDelivered = recipient.receiveSnapshot(offer, &encoded) })
-			}
+		encodeErr := capture.Encode(&encoded, p.world.networkID)
+		p.openTransfer(offer, func(_ *replica.Head, writer io.Writer) error {
+			_, err := encoded.WriteTo(writer)
+			return errors.Join(encodeErr, err)
 		})
-		p.schedule(transferTime+w.network.drawDelay(), func() { p.core.ReportTransfer(to.id, isDelivered) })
 	})
 }
 
-func (p *process) receiveSnapshot(offer *replicapb.Envelope, encoded *bytes.Buffer) bool {
-	staged, err := p.store.StageReceivedSnapshot(encoded)
+func (p *process) openTransfer(offer *replicapb.Envelope, send func(*replica.Head, io.Writer) error) {
+	w, to := p.world, p.world.getNode(offer.To)
+	openDelay, sendDelay := w.network.drawDelay(), w.network.drawDelay()
+	receiveDelay := sendDelay + w.network.drawDelay() + w.drawDuration(0, 500*time.Millisecond)
+	var stream bytes.Buffer
+	var isDelivered bool
+	w.schedule(openDelay, func() {
+		recipient := to.findRecipient(p.node)
+		if recipient == nil || !recipient.hasPeer(p.node) || !w.network.canSend(p, to) {
+			return
+		}
+		recipient.runNow(func() {
+			if recipient.isCatchingUp || !recipient.core.AcceptsOffer(offer) {
+				return
+			}
+			catchUp := recipient.machine.StartCatchUp()
+			head, err := catchUp.Open()
+			if err != nil {
+				recipient.handleError(err)
+				return
+			}
+			recipient.isCatchingUp = true
+			p.schedule(sendDelay, func() {
+				// Like Replica, the sender survives any error, and the receiver finds the stream incomplete.
+				if _ = send(head, &stream); !w.faults.isStopped && w.drawChance(0.2) {
+					stream.Truncate(w.random.IntN(stream.Len() + 1))
+				}
+			})
+			recipient.schedule(receiveDelay, func() { isDelivered = recipient.receiveTransfer(offer, &stream, catchUp) })
+		})
+	})
+	p.schedule(openDelay+receiveDelay+w.network.drawDelay(), func() { p.core.ReportTransfer(to.id, isDelivered) })
+}
+
+func (p *process) receiveTransfer(offer *replicapb.Envelope, stream io.Reader, catchUp replica.CatchUp) (isDelivered bool) {
+	p.isCatchingUp = false
+	staged, err := replica.ReceiveTransfer(offer, stream, p.world.networkID, catchUp, p.store)
+	if isDelivered = err == nil; errors.Is(err, replica.ErrBadTransfer) {
+		p.world.record("transfer interrupted", "node", p.node.id, "error", err)
+		err = nil
+	}
+	if err == nil {
+		err = catchUp.Close()
+	}
 	if err != nil {
 		p.handleError(err)
 		return false
 	}
-	p.offerStagedSnapshot(staged, p.core.StepSnapshot(offer, staged))
-	return true
+	if isDelivered {
+		p.offerStagedSnapshot(staged, p.core.StepSnapshot(offer, staged))
+	}
+	return isDelivered
 }

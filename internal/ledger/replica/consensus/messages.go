@@ -74,6 +74,9 @@ func (c *Core) stepRaft(from uint64, encoded []byte) error {
 			return nil
 		}
 	}
+	if message.GetTerm() > c.hardState.Term {
+		c.drainRaft() // Entries that a new leader replaces before they are drained would be acknowledged, and never written.
+	}
 	_ = c.node.Step(message) // The only error is a response from a removed member.
 	return nil
 }

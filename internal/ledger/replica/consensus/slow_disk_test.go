@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // slowDisks runs a harness in which each sync of a replica takes a fixed time, and covers the Writes that preceded it.
@@ -103,4 +104,25 @@ func TestElectionBackoffEndsWithTheFirstCommit(t *testing.T) {
 	leader := disks.replicas[2].leader
 	disks.replicas[leader].Core = nil
 	disks.requireAcknowledgement(2+(leader-1)%4, 3*electionTicks)
+}
+
+func TestEntryThatANewLeaderReplacesInTheSameTurnIsWrittenBeforeItsAcknowledgement(t *testing.T) {
+	h := newHarness(t, 5)
+	h.propose(1, "replaced")
+	h.drop(matchAmong(1, 3, 4, 5))
+	h.campaign(3)
+	h.deliver(matchAmong(3, 4, 5))
+	follower := h.replicas[2]
+	for _, envelope := range h.inFlight {
+		if envelope.To == 2 && matchType(raftpb.MsgApp)(envelope) {
+			require.NoError(t, follower.Step(envelope))
+		}
+	}
+	var writtenTerms []uint64
+	for _, write := range follower.Flush().Writes {
+		for _, entry := range write.Entries {
+			writtenTerms = append(writtenTerms, entry.GetTerm())
+		}
+	}
+	require.Equal(t, []uint64{h.replicas[1].hardState.Term, h.replicas[3].hardState.Term}, writtenTerms)
 }

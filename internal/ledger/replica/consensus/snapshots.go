@@ -12,6 +12,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// recordTransferVersion is the machine version of the first release that reads Envelope.sends_records.
+const recordTransferVersion = 4
+
 type snapshotState struct {
 	// storedIndexes lists the indexes of recent snapshots; the last one is on the disk.
 	storedIndexes  []uint64
@@ -105,6 +108,7 @@ func (c *Core) startTransfers() {
 		}
 		offer := c.newEnvelope(message.GetTo())
 		offer.Body = &replicapb.Envelope_SnapshotTerm{SnapshotTerm: message.GetTerm()}
+		offer.SendsRecords = c.ensurePeer(message.GetTo()).machineVersion >= recordTransferVersion
 		c.output.SnapshotOffers = append(c.output.SnapshotOffers, offer)
 		return true
 	})
@@ -139,15 +143,20 @@ func (c *Core) endTransfer(id uint64, status raft.SnapshotStatus) {
 	c.node.ReportSnapshot(id, status)
 }
 
-// StepSnapshot handles a snapshot that a peer sent with offer. If it returns false the snapshot is not needed
+// AcceptsOffer reports whether the transfer that follows offer can be of use now.
+func (c *Core) AcceptsOffer(offer *replicapb.Envelope) bool {
+	isAccepted, _ := c.acceptSender(offer)
+	c.drainRaft()
+	return isAccepted && offer.GetSnapshotTerm() >= max(c.hardState.Term, 1) && offer.ToIncarnation == c.incarnation &&
+		c.recovery.isAdmitted && !c.snapshots.isInstalling
+}
+
+// StepSnapshot handles the snapshot that the transfer after offer has given. If it returns false the snapshot is not needed
 // or not acceptable now, and the driver removes its file.
 func (c *Core) StepSnapshot(offer *replicapb.Envelope, snapshot StagedSnapshot) bool {
-	isAccepted, _ := c.acceptSender(offer)
-	if !isAccepted || !snapshot.Lineage.EqualVT(c.lineage) || validateMembership(snapshot.Membership) != nil || offer.GetSnapshotTerm() == 0 ||
-		offer.ToIncarnation != c.incarnation || !c.recovery.isAdmitted || c.snapshots.isInstalling {
+	if !c.AcceptsOffer(offer) || !snapshot.Lineage.EqualVT(c.lineage) || validateMembership(snapshot.Membership) != nil {
 		return false
 	}
-	c.drainRaft()
 	c.snapshots.offered = &snapshot
 	c.stepLocal(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &offer.From, To: &offer.To, Term: new(offer.GetSnapshotTerm()),

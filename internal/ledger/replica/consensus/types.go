@@ -158,8 +158,8 @@ type Output struct {
 	Writes []Write
 	// Tasks are each confirmed with Core.ReportApplied.
 	Tasks []Task
-	// SnapshotOffers are each sent with a full snapshot, and confirmed with Core.ReportTransfer. The driver captures
-	// it before it runs the Tasks of the same Output.
+	// SnapshotOffers each start a transfer, which is confirmed with Core.ReportTransfer. The driver captures a full
+	// snapshot before it runs the Tasks of the same Output.
 	SnapshotOffers []*replicapb.Envelope
 	// Peers, if not nil, replaces the set of replicas to exchange messages with.
 	Peers []Member

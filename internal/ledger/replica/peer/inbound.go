@@ -217,7 +217,11 @@ func (l *link) receiveSnapshot(offer *replicapb.Envelope, connection *tls.Conn, 
 	}
 	buffered, _ := reader.Peek(reader.Buffered())
 	stream := idleTimeoutConn{connection, snapshotIdleTimeout}
-	if err := l.transport.config.OnSnapshot(offer, io.MultiReader(bytes.NewReader(buffered), stream)); err != nil {
+	duplex := struct {
+		io.Reader
+		io.Writer
+	}{io.MultiReader(bytes.NewReader(buffered), stream), stream}
+	if err := l.transport.config.OnSnapshot(offer, duplex); err != nil {
 		return err
 	}
 	_, err := stream.Write([]byte{0})

@@ -148,8 +148,8 @@ func (l *link) dial(ctx context.Context, snapshotOffer *replicapb.Envelope) (*tl
 	return connection, nil
 }
 
-// SendSnapshot streams what write produces to the recipient of offer, and waits until it has stored it.
-func (t *Transport) SendSnapshot(ctx context.Context, offer *replicapb.Envelope, write func(io.Writer) error) error {
+// SendSnapshot runs exchange on a new connection to the recipient of offer, and waits until that has stored the result.
+func (t *Transport) SendSnapshot(ctx context.Context, offer *replicapb.Envelope, exchange func(io.ReadWriter) error) error {
 	l := t.getLink(offer.To)
 	if l == nil {
 		return fmt.Errorf("replica %d is not a peer", offer.To)
@@ -160,7 +160,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, offer *replicapb.Envelope,
 	}
 	defer closeOnCancel(ctx, connection.NetConn())()
 	stream := idleTimeoutConn{connection, snapshotIdleTimeout}
-	if err := write(stream); err != nil {
+	if err := exchange(stream); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(stream, make([]byte, 1)); err != nil {

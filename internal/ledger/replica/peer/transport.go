@@ -62,8 +62,8 @@ type Config struct {
 	OnEnvelope func(*replicapb.Envelope)
 	// OnReceiving reports, at most every receivingInterval, that bytes of an incomplete envelope keep arriving.
 	OnReceiving func(protocol.ReplicaID)
-	// OnSnapshot reads exactly one snapshot from source.
-	OnSnapshot func(offer *replicapb.Envelope, source io.Reader) error
+	// OnSnapshot receives exactly one transfer over stream.
+	OnSnapshot func(offer *replicapb.Envelope, stream io.ReadWriter) error
 	// OnDisconnect reports that a peer's connection to this replica has ended.
 	OnDisconnect func(protocol.ReplicaID)
 	// GetIntroduction returns what to present to a peer, or nil.

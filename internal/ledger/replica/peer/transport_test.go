@@ -54,7 +54,7 @@ func startPeer(t *testing.T, id protocol.ReplicaID) *testPeer {
 		OnReceiving:      func(protocol.ReplicaID) {},
 		GetIntroduction:  func(protocol.ReplicaID) *replicapb.Introduction { return nil },
 		OnIntroduction:   func(identity.PublicKey, *replicapb.Introduction) {},
-		OnSnapshot: func(offer *replicapb.Envelope, source io.Reader) error {
+		OnSnapshot: func(offer *replicapb.Envelope, source io.ReadWriter) error {
 			content := make([]byte, offer.GetSnapshotTerm())
 			_, err := io.ReadFull(source, content)
 			p.snapshots <- string(content)
@@ -87,7 +87,7 @@ func TestEnvelopesSnapshotsAndDisconnectsArrive(t *testing.T) {
 	requireDelivery(t, first, second)
 	content := strings.Repeat("snapshot", 1<<17)
 	offer := &replicapb.Envelope{From: 1, To: 2, Body: &replicapb.Envelope_SnapshotTerm{SnapshotTerm: uint64(len(content))}}
-	require.NoError(t, first.SendSnapshot(t.Context(), offer, func(writer io.Writer) error {
+	require.NoError(t, first.SendSnapshot(t.Context(), offer, func(writer io.ReadWriter) error {
 		_, err := io.WriteString(writer, content)
 		return err
 	}))

@@ -407,7 +407,7 @@ type Hello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	Network         []byte                 `protobuf:"bytes,2,opt,name=network,proto3" json:"network,omitempty"`
-	// If set, a snapshot file follows. Otherwise a sequence of Envelopes follows.
+	// If set, a transfer follows. Otherwise a sequence of Envelopes follows.
 	SnapshotOffer *Envelope `protobuf:"bytes,3,opt,name=snapshot_offer,json=snapshotOffer,proto3" json:"snapshot_offer,omitempty"`
 	// The newest one that the acceptor has issued to the dialer.
 	Introduction  *Introduction `protobuf:"bytes,4,opt,name=introduction,proto3" json:"introduction,omitempty"`
@@ -502,8 +502,11 @@ type Envelope struct {
 	IsEmpty bool `protobuf:"varint,13,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// The highest state machine version that the sender implements. 0 means 1.
 	MachineVersion uint32 `protobuf:"varint,14,opt,name=machine_version,json=machineVersion,proto3" json:"machine_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With snapshot_term: the recipient writes the StateDigest of the records that it has, and TransferSteps follow instead
+	// of a snapshot file. Only a recipient with machine version 4 or later gets it.
+	SendsRecords  bool `protobuf:"varint,110,opt,name=sends_records,json=sendsRecords,proto3" json:"sends_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -698,6 +701,13 @@ func (x *Envelope) GetMachineVersion() uint32 {
 	return 0
 }
 
+func (x *Envelope) GetSendsRecords() bool {
+	if x != nil {
+		return x.SendsRecords
+	}
+	return false
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -772,6 +782,85 @@ func (*Envelope_ForkEvidence) isEnvelope_Body() {}
 
 func (*Envelope_StateDigest) isEnvelope_Body() {}
 
+// TransferStep precedes the frames of the records up to end.
+type TransferStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	End   *StateDigest           `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	// Set in the last step: the log entry after which the history has that end, and the membership and lineage there.
+	Position   *Position   `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Membership *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	Lineage    *Lineage    `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Alone: the sender's history does not begin with the recipient's records.
+	IsOtherHistory bool `protobuf:"varint,5,opt,name=is_other_history,json=isOtherHistory,proto3" json:"is_other_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TransferStep) Reset() {
+	*x = TransferStep{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferStep) ProtoMessage() {}
+
+func (x *TransferStep) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferStep.ProtoReflect.Descriptor instead.
+func (*TransferStep) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TransferStep) GetEnd() *StateDigest {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *TransferStep) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *TransferStep) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *TransferStep) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *TransferStep) GetIsOtherHistory() bool {
+	if x != nil {
+		return x.IsOtherHistory
+	}
+	return false
+}
+
 // ForkEvidence states that the sender has stopped because its log is a fork.
 type ForkEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -785,7 +874,7 @@ type ForkEvidence struct {
 
 func (x *ForkEvidence) Reset() {
 	*x = ForkEvidence{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +886,7 @@ func (x *ForkEvidence) String() string {
 func (*ForkEvidence) ProtoMessage() {}
 
 func (x *ForkEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +899,7 @@ func (x *ForkEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkEvidence.ProtoReflect.Descriptor instead.
 func (*ForkEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForkEvidence) GetMissing() *Introduction {
@@ -838,7 +927,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +939,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +952,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateDigest) GetRecordCount() uint64 {
@@ -895,7 +984,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +996,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1009,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetReason() isRefusal_Reason {
@@ -992,7 +1081,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1093,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1106,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetRound() uint64 {
@@ -1058,7 +1147,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1159,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1172,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -1167,7 +1256,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1268,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1281,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -1228,7 +1317,7 @@ type FileHeader struct {
 
 func (x *FileHeader) Reset() {
 	*x = FileHeader{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1329,7 @@ func (x *FileHeader) String() string {
 func (*FileHeader) ProtoMessage() {}
 
 func (x *FileHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1342,7 @@ func (x *FileHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileHeader.ProtoReflect.Descriptor instead.
 func (*FileHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileHeader) GetFormatVersion() uint32 {
@@ -1311,7 +1400,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1412,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1425,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRecord) GetTerm() uint64 {
@@ -1379,7 +1468,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[16]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1480,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[16]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1493,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1473,7 +1562,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12F\n" +
 	"\x0esnapshot_offer\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.EnvelopeR\rsnapshotOffer\x12G\n" +
-	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\xd2\x06\n" +
+	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\xf7\x06\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12)\n" +
@@ -1497,8 +1586,17 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18\f \x01(\x06R\tlineageId\x12\x19\n" +
 	"\bis_empty\x18\r \x01(\bR\aisEmpty\x12'\n" +
-	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersionB\x06\n" +
-	"\x04body\"x\n" +
+	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersion\x12#\n" +
+	"\rsends_records\x18n \x01(\bR\fsendsRecordsB\x06\n" +
+	"\x04body\"\xa8\x02\n" +
+	"\fTransferStep\x124\n" +
+	"\x03end\x18\x01 \x01(\v2\".streamjury.replica.v1.StateDigestR\x03end\x12;\n" +
+	"\bposition\x18\x02 \x01(\v2\x1f.streamjury.replica.v1.PositionR\bposition\x12A\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2!.streamjury.replica.v1.MembershipR\n" +
+	"membership\x128\n" +
+	"\alineage\x18\x04 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x12(\n" +
+	"\x10is_other_history\x18\x05 \x01(\bR\x0eisOtherHistory\"x\n" +
 	"\fForkEvidence\x12=\n" +
 	"\amissing\x18\x01 \x01(\v2#.streamjury.replica.v1.IntroductionR\amissing\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"M\n" +
@@ -1561,7 +1659,7 @@ func file_streamjury_replica_v1_replica_proto_rawDescGZIP() []byte {
 	return file_streamjury_replica_v1_replica_proto_rawDescData
 }
 
-var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 	(*Position)(nil),     // 0: streamjury.replica.v1.Position
 	(*Membership)(nil),   // 1: streamjury.replica.v1.Membership
@@ -1571,15 +1669,16 @@ var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 	(*Introduction)(nil), // 5: streamjury.replica.v1.Introduction
 	(*Hello)(nil),        // 6: streamjury.replica.v1.Hello
 	(*Envelope)(nil),     // 7: streamjury.replica.v1.Envelope
-	(*ForkEvidence)(nil), // 8: streamjury.replica.v1.ForkEvidence
-	(*StateDigest)(nil),  // 9: streamjury.replica.v1.StateDigest
-	(*Refusal)(nil),      // 10: streamjury.replica.v1.Refusal
-	(*Probe)(nil),        // 11: streamjury.replica.v1.Probe
-	(*Report)(nil),       // 12: streamjury.replica.v1.Report
-	(*Forward)(nil),      // 13: streamjury.replica.v1.Forward
-	(*FileHeader)(nil),   // 14: streamjury.replica.v1.FileHeader
-	(*LogRecord)(nil),    // 15: streamjury.replica.v1.LogRecord
-	(*LogEntry)(nil),     // 16: streamjury.replica.v1.LogEntry
+	(*TransferStep)(nil), // 8: streamjury.replica.v1.TransferStep
+	(*ForkEvidence)(nil), // 9: streamjury.replica.v1.ForkEvidence
+	(*StateDigest)(nil),  // 10: streamjury.replica.v1.StateDigest
+	(*Refusal)(nil),      // 11: streamjury.replica.v1.Refusal
+	(*Probe)(nil),        // 12: streamjury.replica.v1.Probe
+	(*Report)(nil),       // 13: streamjury.replica.v1.Report
+	(*Forward)(nil),      // 14: streamjury.replica.v1.Forward
+	(*FileHeader)(nil),   // 15: streamjury.replica.v1.FileHeader
+	(*LogRecord)(nil),    // 16: streamjury.replica.v1.LogRecord
+	(*LogEntry)(nil),     // 17: streamjury.replica.v1.LogEntry
 }
 var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: streamjury.replica.v1.Membership.members:type_name -> streamjury.replica.v1.Member
@@ -1587,33 +1686,37 @@ var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	3,  // 2: streamjury.replica.v1.Introduction.lineage:type_name -> streamjury.replica.v1.Lineage
 	7,  // 3: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
 	5,  // 4: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
-	11, // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
-	12, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
-	13, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
+	12, // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
+	13, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
+	14, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
 	5,  // 8: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
-	10, // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
-	8,  // 10: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.ForkEvidence
-	9,  // 11: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
-	5,  // 12: streamjury.replica.v1.ForkEvidence.missing:type_name -> streamjury.replica.v1.Introduction
-	3,  // 13: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 14: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
-	0,  // 15: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
-	1,  // 16: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
-	1,  // 17: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
-	0,  // 18: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
-	0,  // 19: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
-	3,  // 20: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 21: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
-	5,  // 22: streamjury.replica.v1.Report.recorded_membership:type_name -> streamjury.replica.v1.Introduction
-	0,  // 23: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 24: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 25: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
-	16, // 26: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
+	9,  // 10: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.ForkEvidence
+	10, // 11: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
+	10, // 12: streamjury.replica.v1.TransferStep.end:type_name -> streamjury.replica.v1.StateDigest
+	0,  // 13: streamjury.replica.v1.TransferStep.position:type_name -> streamjury.replica.v1.Position
+	1,  // 14: streamjury.replica.v1.TransferStep.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 15: streamjury.replica.v1.TransferStep.lineage:type_name -> streamjury.replica.v1.Lineage
+	5,  // 16: streamjury.replica.v1.ForkEvidence.missing:type_name -> streamjury.replica.v1.Introduction
+	3,  // 17: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 18: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
+	0,  // 19: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
+	1,  // 20: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
+	1,  // 21: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
+	0,  // 22: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
+	0,  // 23: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
+	3,  // 24: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 25: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
+	5,  // 26: streamjury.replica.v1.Report.recorded_membership:type_name -> streamjury.replica.v1.Introduction
+	0,  // 27: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 28: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 29: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	17, // 30: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }
@@ -1634,7 +1737,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 		(*Envelope_ForkEvidence)(nil),
 		(*Envelope_StateDigest)(nil),
 	}
-	file_streamjury_replica_v1_replica_proto_msgTypes[10].OneofWrappers = []any{
+	file_streamjury_replica_v1_replica_proto_msgTypes[11].OneofWrappers = []any{
 		(*Refusal_OtherLineage)(nil),
 		(*Refusal_RequiredMachineVersion)(nil),
 		(*Refusal_HigherClaim)(nil),
@@ -1645,7 +1748,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_replica_v1_replica_proto_rawDesc), len(file_streamjury_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

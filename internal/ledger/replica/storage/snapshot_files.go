@@ -34,22 +34,6 @@ func (s *Store) StageSnapshot(metadata consensus.SnapshotMetadata, save func(io.
 	return staged, nil
 }
 
-// ErrBadSource marks a failure of StageReceivedSnapshot that is due to its source, and not to the disk.
-var ErrBadSource = errors.New("snapshot could not be read")
-
-// StageReceivedSnapshot verifies and stages the snapshot that EncodeSnapshot wrote to source.
-func (s *Store) StageReceivedSnapshot(source io.Reader) (consensus.StagedSnapshot, error) {
-	reader, err := NewSnapshotReader(source, s.network)
-	if err != nil {
-		return consensus.StagedSnapshot{}, fmt.Errorf("%w: %w", ErrBadSource, err)
-	}
-	staged, err := s.StageSnapshot(reader.Metadata, reader.copyTo)
-	if reader.err != nil && !errors.Is(reader.err, io.EOF) {
-		err = fmt.Errorf("%w: %w", ErrBadSource, reader.err)
-	}
-	return staged, err
-}
-
 // RemoveStaged removes a staged snapshot that is not needed.
 func (s *Store) RemoveStaged(staged consensus.StagedSnapshot) error {
 	return s.fs.Remove(s.getPath(staged.Name))

@@ -1,0 +1,213 @@
+package machinestore
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
+)
+
+const (
+	// replayBatchBytes of records share their signature checks, and one pairing.
+	replayBatchBytes = 1 << 20
+	// progressIntervalBytes bounds the records that a crash makes a node replay again: about 40 epochs at full scale.
+	progressIntervalBytes = 256 << 20
+)
+
+// GetHead implements replica.StateMachine.
+func (m *Machine) GetHead() *replica.Head { return getHead(m.machine) }
+
+func getHead(ledger *machine.Machine) *replica.Head {
+	rootHash := ledger.GetRootHash()
+	return &replica.Head{RecordCount: ledger.GetRecordCount(), RootHash: rootHash[:]}
+}
+
+// HasPrefix implements replica.StateMachine.
+func (m *Machine) HasPrefix(head *replica.Head) (bool, error) {
+	rootHash, err := m.store.GetRootHash(head.RecordCount)
+	return bytes.Equal(rootHash[:], head.RootHash), err
+}
+
+// WriteRecords implements replica.StateMachine.
+func (m *Machine) WriteRecords(writer io.Writer, startIndex, endIndex uint64) error {
+	return m.store.WriteRecords(writer, startIndex, endIndex)
+}
+
+// catchUp implements replica.CatchUp. It replays a peer's records on a copy of the machine, and stores them after the
+// machine's own. No root covers a state, so one that a peer sent could hold any balances.
+type catchUp struct {
+	config Config
+	// own is the machine's state at the start. ownStore continues it, and progressStore the state of an earlier catchUp.
+	own                     machine.Snapshot
+	ownStore, progressStore *historystore.Store
+	startErr                error
+
+	// ledger is nil after a failure that may have left it ahead of store.
+	ledger       *machine.Machine
+	store        *historystore.Store
+	unsavedBytes int
+}
+
+// StartCatchUp implements replica.StateMachine.
+func (m *Machine) StartCatchUp() replica.CatchUp {
+	ownStore, ownErr := m.store.NewExtension()
+	progressStore, progressErr := m.store.NewExtension()
+	return &catchUp{
+		config: m.config, own: m.machine.CaptureSnapshot(), ownStore: ownStore, progressStore: progressStore, startErr: errors.Join(ownErr, progressErr),
+	}
+}
+
+func (c *catchUp) Open() (_ *replica.Head, err error) {
+	if c.startErr != nil {
+		return nil, c.startErr
+	}
+	if c.ledger, c.store = c.loadProgress(), c.progressStore; c.ledger == nil {
+		var encoded bytes.Buffer
+		if err := c.own.Write(&encoded); err != nil {
+			return nil, err
+		}
+		if c.ledger, err = machine.ReadSnapshot(c.config.Genesis, c.config.Curve, bufio.NewReader(&encoded)); err != nil {
+			return nil, err
+		}
+		c.store = c.ownStore
+	}
+	return getHead(c.ledger), nil
+}
+
+// loadProgress returns nil unless an earlier catchUp has left an intact state that is ahead of the machine's.
+func (c *catchUp) loadProgress() *machine.Machine {
+	ledger, err := readProgress(c.config, c.progressStore)
+	if err != nil || ledger.GetRecordCount() <= c.own.Header.RecordCount || c.progressStore.Rewind(ledger.GetTree()) != nil {
+		return nil
+	}
+	return ledger
+}
+
+func readProgress(config Config, store *historystore.Store) (*machine.Machine, error) {
+	file, err := store.OpenProgress()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	reader, err := storage.NewSnapshotReader(file, config.getNetworkID())
+	if err != nil {
+		return nil, err
+	}
+	return machine.ReadSnapshot(config.Genesis, config.Curve, bufio.NewReader(reader))
+}
+
+func (c *catchUp) ReadRecords(source io.Reader, end *replica.Head) error {
+	for c.ledger.GetRecordCount() < end.GetRecordCount() {
+		records, readErr := readRecordBatch(source, c.ledger.GetRecordCount(), end.RecordCount)
+		if err := c.addRecords(records); err != nil {
+			c.ledger = nil
+			return markSuperseded(err)
+		}
+		if readErr != nil {
+			return fmt.Errorf("%w: %w", replica.ErrBadTransfer, readErr)
+		}
+	}
+	if head := getHead(c.ledger); !head.EqualVT(end) {
+		return fmt.Errorf("%w: it gives %d records with root %x, and the sender has %d with root %x",
+			replica.ErrBadTransfer, head.RecordCount, head.RootHash, end.GetRecordCount(), end.GetRootHash())
+	}
+	return nil
+}
+
+// readRecordBatch also returns the records before an error.
+func readRecordBatch(source io.Reader, startIndex, endIndex uint64) (records [][]byte, _ error) {
+	for index, size := startIndex, 0; index < endIndex && size < replayBatchBytes; index++ {
+		record, err := history.ReadFrame(source, index)
+		if err != nil {
+			return records, fmt.Errorf("record %d: %w", index, err)
+		}
+		records, size = append(records, record), size+len(record)+history.FrameOverhead
+	}
+	return records, nil
+}
+
+// addRecords stores only records that have passed every check, because a salvage trusts the surplus of a store.
+func (c *catchUp) addRecords(records [][]byte) error {
+	hashes, err := c.ledger.ReplayChecked(records, c.own.Header.RecordCount == 0)
+	if err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
+	}
+	for index, record := range records {
+		if err := c.store.AppendHashed(record, hashes[index]); err != nil {
+			return err
+		}
+		c.unsavedBytes += len(record)
+	}
+	if c.unsavedBytes < progressIntervalBytes {
+		return nil
+	}
+	return c.saveProgress()
+}
+
+func (c *catchUp) saveProgress() error {
+	c.unsavedBytes = 0
+	return c.store.WriteProgress(func(writer io.Writer) error {
+		return storage.EncodeSnapshot(writer, c.config.getNetworkID(), consensus.SnapshotMetadata{}, c.ledger.CaptureSnapshot().Write)
+	})
+}
+
+func (c *catchUp) ReadFullSnapshot(input io.Reader) error {
+	source := bufio.NewReaderSize(input, history.IOBufferSize)
+	claimed, err := machine.ReadSnapshot(c.config.Genesis, c.config.Curve, source)
+	var held history.Tree
+	for err == nil && held.GetRecordCount() < c.ledger.GetRecordCount() {
+		var record []byte
+		record, err = history.ReadFrame(source, held.GetRecordCount())
+		held.Append(record)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
+	}
+	if held.GetRootHash() != c.ledger.GetRootHash() {
+		return c.Discard()
+	}
+	return c.ReadRecords(source, getHead(claimed))
+}
+
+func (c *catchUp) Discard() error {
+	recordCount := c.ledger.GetRecordCount()
+	c.ledger = nil
+	if err := c.store.RemoveProgress(); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: the sender's history does not begin with the %d records here; if that repeats, move the data directory away",
+		replica.ErrBadTransfer, recordCount)
+}
+
+func (c *catchUp) Save(writer io.Writer) error {
+	if err := c.store.Sync(); err != nil {
+		return markSuperseded(err)
+	}
+	return c.ledger.CaptureSnapshot().Write(writer)
+}
+
+func (c *catchUp) Close() error {
+	if c.ledger == nil || c.unsavedBytes == 0 {
+		return nil
+	}
+	if err := c.saveProgress(); !errors.Is(err, historystore.ErrSuperseded) {
+		return err
+	}
+	return nil
+}
+
+// markSuperseded keeps a transfer that the log has overtaken from counting as a failure of the disk.
+func markSuperseded(err error) error {
+	if errors.Is(err, historystore.ErrSuperseded) {
+		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
+	}
+	return err
+}
