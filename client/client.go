@@ -9,7 +9,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -44,7 +43,7 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// Dial opens every TCP connection. The default is net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Now dates the expiry of transactions. The default is time.Now.
+	// Now dates keepalives and the expiry of transactions. The default is time.Now.
 	Now func() time.Time
 	// Logger receives a warning when the ledger is restored, forked or rolled back. The default is slog.Default.
 	Logger *slog.Logger
@@ -84,7 +83,7 @@ func New(config Config) (*Client, error) {
 	}
 	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis)}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
-	client.nodes = newNodePool(client.lifetime, config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
+	client.nodes = newNodePool(client.lifetime, config, certificates)
 	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin, client.nodes.listStandbyServices)
 	members := config.Members
 	if len(members) == 0 {

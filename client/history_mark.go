@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 )
 
@@ -76,6 +78,9 @@ func (t markingTransport) Do(request *http.Request) (*http.Response, error) {
 		request.Header.Set(rpc.HistoryHeader, header)
 	} else {
 		request.Header.Set(rpc.MembersHeader, t.nodes.describeMembers().Encode())
+	}
+	if request.URL.Path == apiv1connect.LedgerServiceKeepAliveProcedure {
+		request.Header.Set(rpc.ClockHeader, strconv.FormatInt(t.nodes.now().UnixMilli(), 10))
 	}
 	response, err := t.next.Do(request)
 	if err == nil {

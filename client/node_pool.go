@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -42,6 +43,7 @@ type nodePool struct {
 	dial         transport.DialFunc
 	certificates []tls.Certificate
 	history      *seenHistory
+	now          func() time.Time
 
 	mutex sync.Mutex
 	// nodes[0] is the node in use.
@@ -53,9 +55,10 @@ type nodePool struct {
 	watchCount int
 }
 
-func newNodePool(lifetime context.Context, dial transport.DialFunc, certificates []tls.Certificate, history *seenHistory) *nodePool {
+func newNodePool(lifetime context.Context, config Config, certificates []tls.Certificate) *nodePool {
 	return &nodePool{
-		lifetime: lifetime, dial: transport.ResolveDial(dial), certificates: certificates, history: history, refreshAt: time.Now().Add(memberRefreshInterval),
+		lifetime: lifetime, dial: transport.ResolveDial(config.Dial), certificates: certificates, now: config.Now,
+		history: newSeenHistory(cmp.Or(config.Logger, slog.Default())), refreshAt: time.Now().Add(memberRefreshInterval),
 	}
 }
 

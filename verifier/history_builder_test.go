@@ -151,6 +151,9 @@ func (b *historyBuilder) newThresholdSigner(sharing *apiv1.KeySharing, memberIDs
 
 func (b *historyBuilder) sealRound(elapsedMs int64) error {
 	seal := &apiv1.SealRound{Round: uint64(b.GetView().SealedRound) + 1, TimeMs: int64(b.GetView().Time) + elapsedMs}
+	for _, holder := range b.GetBeaconState().GetActive().GetHolders() {
+		machinetest.AttachWindows(b.GetView(), seal, int(holder.Id))
+	}
 	return b.applyEntry(&apiv1.Entry{Kind: &apiv1.Entry_SealRound{SealRound: seal}})
 }
 

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -82,7 +83,7 @@ func (r *replay) applyBatches(ctx context.Context, batches <-chan *recordBatch) 
 
 func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) error {
 	if seal := entry.Message.GetSealRound(); seal != nil {
-		if err := r.ledger.CheckSealTime(seal); err != nil {
+		if err := cmp.Or(r.ledger.CheckSealTime(seal), r.ledger.CheckSealWindows(seal)); err != nil {
 			return err
 		}
 	}

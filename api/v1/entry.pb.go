@@ -371,7 +371,9 @@ type SealRound struct {
 	Round  uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// True in a leader's first seal. Keepalives may have been refused or lost before it.
-	NewLeader     bool `protobuf:"varint,3,opt,name=new_leader,json=newLeader,proto3" json:"new_leader,omitempty"`
+	NewLeader bool `protobuf:"varint,3,opt,name=new_leader,json=newLeader,proto3" json:"new_leader,omitempty"`
+	// Rules 4. Encoded SealWindows of a majority of the key holders, each of which contains time_ms.
+	Windows       []*Attestation `protobuf:"bytes,90,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,83 @@ func (x *SealRound) GetNewLeader() bool {
 	return false
 }
 
+func (x *SealRound) GetWindows() []*Attestation {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+// SealWindow is the range of times at which one member accepts the seal of a round.
+type SealWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// The active KeySharing.
+	SessionId     uint64 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	MinTimeMs     int64  `protobuf:"varint,3,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
+	MaxTimeMs     int64  `protobuf:"varint,4,opt,name=max_time_ms,json=maxTimeMs,proto3" json:"max_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealWindow) Reset() {
+	*x = SealWindow{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealWindow) ProtoMessage() {}
+
+func (x *SealWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealWindow.ProtoReflect.Descriptor instead.
+func (*SealWindow) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SealWindow) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *SealWindow) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *SealWindow) GetMinTimeMs() int64 {
+	if x != nil {
+		return x.MinTimeMs
+	}
+	return 0
+}
+
+func (x *SealWindow) GetMaxTimeMs() int64 {
+	if x != nil {
+		return x.MaxTimeMs
+	}
+	return 0
+}
+
 // RevealRound publishes the threshold signature of the oldest unrevealed round.
 type RevealRound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -439,7 +518,7 @@ type RevealRound struct {
 
 func (x *RevealRound) Reset() {
 	*x = RevealRound{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +530,7 @@ func (x *RevealRound) String() string {
 func (*RevealRound) ProtoMessage() {}
 
 func (x *RevealRound) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +543,7 @@ func (x *RevealRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealRound.ProtoReflect.Descriptor instead.
 func (*RevealRound) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevealRound) GetRound() uint64 {
@@ -497,7 +576,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +588,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +601,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Presence) GetMemberId() uint64 {
@@ -566,7 +645,7 @@ type ReportedDowntime struct {
 
 func (x *ReportedDowntime) Reset() {
 	*x = ReportedDowntime{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +657,7 @@ func (x *ReportedDowntime) String() string {
 func (*ReportedDowntime) ProtoMessage() {}
 
 func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +670,7 @@ func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedDowntime.ProtoReflect.Descriptor instead.
 func (*ReportedDowntime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportedDowntime) GetRelayId() uint32 {
@@ -636,7 +715,7 @@ type ReportDate struct {
 
 func (x *ReportDate) Reset() {
 	*x = ReportDate{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +727,7 @@ func (x *ReportDate) String() string {
 func (*ReportDate) ProtoMessage() {}
 
 func (x *ReportDate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +740,7 @@ func (x *ReportDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDate.ProtoReflect.Descriptor instead.
 func (*ReportDate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportDate) GetMinTimeMs() int64 {
@@ -703,7 +782,7 @@ type LedgerCheckpoint struct {
 
 func (x *LedgerCheckpoint) Reset() {
 	*x = LedgerCheckpoint{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +794,7 @@ func (x *LedgerCheckpoint) String() string {
 func (*LedgerCheckpoint) ProtoMessage() {}
 
 func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +807,7 @@ func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCheckpoint.ProtoReflect.Descriptor instead.
 func (*LedgerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerCheckpoint) GetRound() uint64 {
@@ -786,7 +865,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +877,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +890,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -840,7 +919,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +931,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +944,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -897,7 +976,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +988,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1001,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -964,7 +1043,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1055,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1068,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -1026,7 +1105,7 @@ type MachineSnapshot struct {
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1117,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1130,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -1130,13 +1209,15 @@ type MemberReport struct {
 	MembershipFileUnwritable bool `protobuf:"varint,9,opt,name=membership_file_unwritable,json=membershipFileUnwritable,proto3" json:"membership_file_unwritable,omitempty"`
 	// The ledger's time, continued with the sender's monotonic clock, and at most clock_ms. 0 if clock_ms is far ahead of it.
 	ExtrapolatedTimeMs int64 `protobuf:"varint,10,opt,name=extrapolated_time_ms,json=extrapolatedTimeMs,proto3" json:"extrapolated_time_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An encoded SealWindow of the next round. It is absent while the sender disputes the time.
+	SealWindow    *Attestation `protobuf:"bytes,90,opt,name=seal_window,json=sealWindow,proto3" json:"seal_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1229,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1242,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -1234,6 +1315,13 @@ func (x *MemberReport) GetExtrapolatedTimeMs() int64 {
 	return 0
 }
 
+func (x *MemberReport) GetSealWindow() *Attestation {
+	if x != nil {
+		return x.SealWindow
+	}
+	return nil
+}
+
 // RepairMessage requests or carries the frames of the history from one record on.
 type RepairMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1248,7 +1336,7 @@ type RepairMessage struct {
 
 func (x *RepairMessage) Reset() {
 	*x = RepairMessage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1348,7 @@ func (x *RepairMessage) String() string {
 func (*RepairMessage) ProtoMessage() {}
 
 func (x *RepairMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1361,7 @@ func (x *RepairMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
 func (*RepairMessage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairMessage) GetRecordIndex() uint64 {
@@ -1308,7 +1396,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1408,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1421,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -1376,12 +1464,20 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x12new_key_holder_ids\x18\x05 \x03(\x04R\x0fnewKeyHolderIds\"M\n" +
 	"\vHistoryHead\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1b\n" +
-	"\troot_hash\x18\x02 \x01(\fR\brootHash\"Y\n" +
+	"\troot_hash\x18\x02 \x01(\fR\brootHash\"\x8f\x01\n" +
 	"\tSealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"new_leader\x18\x03 \x01(\bR\tnewLeader\"A\n" +
+	"new_leader\x18\x03 \x01(\bR\tnewLeader\x124\n" +
+	"\awindows\x18Z \x03(\v2\x1a.streamjury.v1.AttestationR\awindows\"\x81\x01\n" +
+	"\n" +
+	"SealWindow\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x1e\n" +
+	"\vmin_time_ms\x18\x03 \x01(\x03R\tminTimeMs\x12\x1e\n" +
+	"\vmax_time_ms\x18\x04 \x01(\x03R\tmaxTimeMs\"A\n" +
 	"\vRevealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb8\x01\n" +
@@ -1435,7 +1531,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x0esubtree_hashes\x18\x06 \x03(\fR\rsubtreeHashes\x12R\n" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
 	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
-	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\xd3\x03\n" +
+	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\x90\x04\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
@@ -1448,7 +1544,9 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x06repair\x18\b \x01(\v2\x1c.streamjury.v1.RepairMessageR\x06repair\x12<\n" +
 	"\x1amembership_file_unwritable\x18\t \x01(\bR\x18membershipFileUnwritable\x120\n" +
 	"\x14extrapolated_time_ms\x18\n" +
-	" \x01(\x03R\x12extrapolatedTimeMs\"^\n" +
+	" \x01(\x03R\x12extrapolatedTimeMs\x12;\n" +
+	"\vseal_window\x18Z \x01(\v2\x1a.streamjury.v1.AttestationR\n" +
+	"sealWindow\"^\n" +
 	"\rRepairMessage\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1470,62 +1568,65 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: streamjury.v1.Entry
 	(*Attestation)(nil),       // 1: streamjury.v1.Attestation
 	(*Lineage)(nil),           // 2: streamjury.v1.Lineage
 	(*HistoryHead)(nil),       // 3: streamjury.v1.HistoryHead
 	(*SealRound)(nil),         // 4: streamjury.v1.SealRound
-	(*RevealRound)(nil),       // 5: streamjury.v1.RevealRound
-	(*Presence)(nil),          // 6: streamjury.v1.Presence
-	(*ReportedDowntime)(nil),  // 7: streamjury.v1.ReportedDowntime
-	(*ReportDate)(nil),        // 8: streamjury.v1.ReportDate
-	(*LedgerCheckpoint)(nil),  // 9: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 10: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 11: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 12: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 13: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 14: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 15: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),     // 16: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),        // 17: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 18: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 19: streamjury.v1.KeygenMessage
-	(*Period)(nil),            // 20: streamjury.v1.Period
-	(*TransactionResult)(nil), // 21: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 22: streamjury.v1.Event
-	(*Genesis)(nil),           // 23: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 24: streamjury.v1.BeaconState
+	(*SealWindow)(nil),        // 5: streamjury.v1.SealWindow
+	(*RevealRound)(nil),       // 6: streamjury.v1.RevealRound
+	(*Presence)(nil),          // 7: streamjury.v1.Presence
+	(*ReportedDowntime)(nil),  // 8: streamjury.v1.ReportedDowntime
+	(*ReportDate)(nil),        // 9: streamjury.v1.ReportDate
+	(*LedgerCheckpoint)(nil),  // 10: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),     // 11: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),           // 12: streamjury.v1.Outcome
+	(*InclusionProof)(nil),    // 13: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),      // 14: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),   // 15: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),      // 16: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),     // 17: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),        // 18: streamjury.v1.RoundShare
+	(*Transaction)(nil),       // 19: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),     // 20: streamjury.v1.KeygenMessage
+	(*Period)(nil),            // 21: streamjury.v1.Period
+	(*TransactionResult)(nil), // 22: streamjury.v1.TransactionResult
+	(*Event)(nil),             // 23: streamjury.v1.Event
+	(*Genesis)(nil),           // 24: streamjury.v1.Genesis
+	(*BeaconState)(nil),       // 25: streamjury.v1.BeaconState
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	18, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	19, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
 	4,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
-	5,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
-	6,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	19, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	6,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
+	7,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
+	20, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
 	2,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
-	8,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
-	7,  // 7: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
-	20, // 8: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
-	20, // 9: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
-	21, // 10: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	22, // 11: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	9,  // 12: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	23, // 13: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	9,  // 14: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	24, // 15: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	9,  // 16: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	9,  // 17: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	2,  // 18: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	17, // 19: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	3,  // 20: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	16, // 21: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 6: streamjury.v1.SealRound.windows:type_name -> streamjury.v1.Attestation
+	9,  // 7: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
+	8,  // 8: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
+	21, // 9: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
+	21, // 10: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
+	22, // 11: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	23, // 12: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	10, // 13: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	24, // 14: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	10, // 15: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	25, // 16: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	10, // 17: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	10, // 18: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	2,  // 19: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	18, // 20: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	3,  // 21: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	17, // 22: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	1,  // 23: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -1552,7 +1653,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ const (
 // View is the part of a Machine that a Driver needs. It must reflect applied entries only: the driver signs a
 // round as soon as a View lists it.
 type View struct {
+	RulesVersion        uint32
 	Scope               attestation.Scope
 	BeaconState         *apiv1.BeaconState
 	UnsignedCheckpoints []*apiv1.LedgerCheckpoint
@@ -63,6 +64,7 @@ type Actions struct {
 // goroutine other than the one that applies entries. It is not safe for concurrent use.
 type Driver struct {
 	id          protocol.ReplicaID
+	nodeKey     identity.PrivateKey
 	roundLength time.Duration
 	scheme      beacon.Scheme
 	member      *beacon.Member
@@ -70,15 +72,14 @@ type Driver struct {
 	// reports holds the newest report of each member, this one included.
 	reports    map[protocol.ReplicaID]*apiv1.MemberReport
 	reportedAt protocol.Timestamp
-	// hasStaleReports is true while no majority has reported recently.
-	hasStaleReports bool
+	// windowSubject is the round and the session of the last SealWindow; zero if the last report had none.
+	windowSubject [2]uint64
+	clocks        Clocks
 	// silentPeerIDs lists the members that have stopped reporting.
 	silentPeerIDs []protocol.ReplicaID
 
 	// firstLedRound is the first round that this member seals as the leader; 0 while it is not the leader.
 	firstLedRound protocol.Round
-	minSealTime   protocol.Timestamp
-	majorityClock protocol.Timestamp
 
 	lastSeal, lastReveal, lastKeygen proposal
 }
@@ -103,6 +104,7 @@ func NewDriver(config DriverConfig) *Driver {
 	scheme := beacon.NewScheme(genesis.GetNetworkID(config.Genesis), config.Curve)
 	return &Driver{
 		id:          config.ID,
+		nodeKey:     config.NodeKey,
 		roundLength: time.Duration(config.Genesis.GetParameters().GetRoundMs()) * time.Millisecond,
 		scheme:      scheme,
 		member:      beacon.NewMember(scheme, config.ID, config.NodeKey, config.Random),

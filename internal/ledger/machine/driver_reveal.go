@@ -11,7 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// broadcastReport sends this member's clock and shares when it has a new share, and otherwise once per round.
+// broadcastReport sends this member's clock, window and shares when it has news, and otherwise once per round.
 // Every member receives them, so that a new leader can seal and reveal at once.
 func (d *Driver) broadcastReport(now protocol.Timestamp, view View, actions *Actions) error {
 	active := view.BeaconState.GetActive()
@@ -29,11 +29,14 @@ func (d *Driver) broadcastReport(now protocol.Timestamp, view View, actions *Act
 		}
 		report.Shares = append(report.Shares, share)
 	}
-	d.reports[d.id] = report
-	if !hasNewShare && isWithin(now, d.reportedAt, d.roundLength) {
+	windowSubject := d.getWindowSubject(view)
+	if !hasNewShare && windowSubject == d.windowSubject && isWithin(now, d.reportedAt, d.roundLength) {
 		return nil
 	}
-	d.reportedAt = now
+	if windowSubject != [2]uint64{} {
+		report.SealWindow = d.attestWindow(now, view)
+	}
+	d.reports[d.id], d.reportedAt, d.windowSubject = report, now, windowSubject
 	actions.Broadcast = encodeMessage(report)
 	if errors.Is(err, beacon.ErrNoShare) { // Normal until the active key includes this member.
 		return nil

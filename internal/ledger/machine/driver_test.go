@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/beacon/beacontest"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -34,10 +35,17 @@ type cluster struct {
 	clockOffsets [8]time.Duration
 	entries      [][]byte
 	settlements  []*apiv1.Settlement
+	// windows holds the newest seal window that each member has broadcast.
+	windows [8]*apiv1.Attestation
 }
 
 func newCluster(t testing.TB, memberCount int, curve beacon.Curve) *cluster {
+	return newClusterWithRules(t, memberCount, curve, genesis.FormatVersion)
+}
+
+func newClusterWithRules(t testing.TB, memberCount int, curve beacon.Curve, version uint32) *cluster {
 	c := &cluster{t: t, genesis: machinetest.NewGenesis(memberCount, testEpochLength), curve: curve, now: machinetest.StartTime, leaderID: 1}
+	c.genesis.FormatVersion = version
 	var err error
 	c.machine, err = machine.New(c.genesis, curve)
 	require.NoError(t, err)
@@ -75,6 +83,9 @@ func (c *cluster) advanceTime(duration time.Duration) {
 			actions, err := driver.Step(c.now.Add(c.clockOffsets[id]), c.machine.GetView(), id == c.leaderID)
 			require.NoError(c.t, err)
 			require.Positive(c.t, actions.Timeout)
+			if report := new(apiv1.MemberReport); actions.Broadcast != nil && report.UnmarshalVT(actions.Broadcast) == nil {
+				c.windows[id] = report.SealWindow
+			}
 			for _, peer := range c.drivers {
 				if peer != nil && actions.Broadcast != nil {
 					require.NoError(c.t, peer.ReceiveReport(protocol.ReplicaID(id), actions.Broadcast))
@@ -162,15 +173,18 @@ func TestRepeatedRoundNumberHasNewRandomness(t *testing.T) {
 }
 
 func TestMinorityRevealsNothingAndMajorityResumes(t *testing.T) {
-	c := newCluster(t, 5, beacontest.InsecureCurve{})
-	c.advanceTime(time.Second)
-	c.drivers[3], c.drivers[4], c.drivers[5] = nil, nil, nil
-	require.Zero(t, c.countRevealsDuring(10*time.Second))
-	require.Len(t, c.machine.GetView().UnsignedCheckpoints, 4)
+	// Under rules 4 the last windows of the stopped members permit one more seal.
+	for version, expectedSealCount := range map[uint32]int{3: 4, 4: 1} {
+		c := newClusterWithRules(t, 5, beacontest.InsecureCurve{}, version)
+		c.advanceTime(time.Second)
+		c.drivers[3], c.drivers[4], c.drivers[5] = nil, nil, nil
+		require.Zero(t, c.countRevealsDuring(10*time.Second))
+		require.Len(t, c.machine.GetView().UnsignedCheckpoints, expectedSealCount)
 
-	c.startDriver(5)
-	c.leaderID = 5
-	require.GreaterOrEqual(t, c.countRevealsDuring(time.Second), 4+3)
+		c.startDriver(5)
+		c.leaderID = 5
+		require.GreaterOrEqual(t, c.countRevealsDuring(time.Second), expectedSealCount+3)
+	}
 }
 
 func TestEpochIsSealedExactlyAtItsEnd(t *testing.T) {

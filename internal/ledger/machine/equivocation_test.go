@@ -1,39 +1,66 @@
 package machine_test
 
 import (
-	"bytes"
-	"errors"
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/beacon/beacontest"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Leader 1 shows members 2 and 3 a seal of the same round with different times. Each run is one of those two logs.
-func TestLyingLeaderObtainsOneValueOfARound(t *testing.T) {
-	var signatures [][]byte
-	var rounds []uint64
-	var publicKeys [][]byte
-	for _, absentID := range []int{2, 3} {
-		c := newCluster(t, 3, beacontest.InsecureCurve{})
+// Leader 1 seals one round at four times. It shows each other member all of those logs, in any order, and signs each itself.
+func TestLyingLeaderObtainsAtMostTwoValuesOfARound(t *testing.T) {
+	const forkCount = 4
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, memberCount := range []int{3, 5, 7} {
+		c := newCluster(t, memberCount, beacontest.InsecureCurve{})
 		c.advanceTime(time.Second)
-		c.drivers[absentID] = nil
-		c.now = c.now.Add(time.Duration(absentID) * time.Millisecond)
-		require.Equal(t, 1, c.countRevealsDuring(200*time.Millisecond))
-		checkpoint, scheme := c.machine.GetCheckpoint(), c.machine.GetScheme()
-		require.NoError(t, scheme.Verify(checkpoint.PublicKey, beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}))
-		signatures, rounds, publicKeys = append(signatures, checkpoint.Signature), append(rounds, checkpoint.Round), append(publicKeys, checkpoint.PublicKey)
+		c.leaderID = 0
+		c.advanceTime(time.Second)
+		scheme, base := c.machine.GetScheme(), encodeSnapshot(t, c.machine)
+		var forks []machine.View
+		for index := range forkCount {
+			var err error
+			c.machine, err = restoreSnapshot(c, base)
+			require.NoError(t, err)
+			require.NoError(t, c.applySeal(c.now.Add(time.Duration(index)*time.Millisecond), c.windows[1:memberCount+1]...).Ignored)
+			forks = append(forks, c.machine.GetView())
+		}
+		maxValueCount := 0
+		for range 50 {
+			sharesByFork := make([]map[protocol.ReplicaID][]byte, forkCount)
+			for index, fork := range forks {
+				share, err := beacon.NewMember(scheme, 1, machinetest.DeriveKey("member", 1), nil).
+					SignShare(fork.BeaconState.Active, scheme.EncodeCheckpointMessage(fork.UnsignedCheckpoints[0]))
+				require.NoError(t, err)
+				sharesByFork[index] = map[protocol.ReplicaID][]byte{1: share}
+			}
+			for id := 2; id <= memberCount; id++ {
+				c.startDriver(id)
+				for _, index := range random.Perm(2 + random.IntN(forkCount-1)) {
+					c.now = c.now.Add(time.Second)
+					actions, err := c.drivers[id].Step(c.now, forks[index], false)
+					require.NoError(t, err)
+					report := new(apiv1.MemberReport)
+					require.NoError(t, report.UnmarshalVT(actions.Broadcast))
+					sharesByFork[index][protocol.ReplicaID(id)] = report.Shares[0].Signature
+				}
+			}
+			valueCount := 0
+			for index, fork := range forks {
+				if _, err := scheme.CombineShares(fork.BeaconState.Active, scheme.EncodeCheckpointMessage(fork.UnsignedCheckpoints[0]), sharesByFork[index]); err == nil {
+					valueCount++
+				}
+			}
+			maxValueCount = max(maxValueCount, valueCount)
+		}
+		require.Equal(t, 2, maxValueCount, "%d members", memberCount)
 	}
-	require.Len(t, slices.Compact(rounds), 1)
-	require.Equal(t, publicKeys[0], publicKeys[1])
-	var violation error
-	if !bytes.Equal(signatures[0], signatures[1]) {
-		violation = errors.New("one member of three has two valid values of one round to choose from")
-	}
-	expectedfailure.Require(t, "lying-leader-biases-a-round", violation, "two valid values of one round")
 }

@@ -65,6 +65,9 @@ func (m *Machine) checkProposedEntry(entry *apiv1.Entry) error {
 	if entry.GetStartLineage() != nil {
 		return fmt.Errorf("%w: only an administrator starts a lineage, outside the log", ErrForged)
 	}
+	if seal := entry.GetSealRound(); seal != nil {
+		return m.CheckSealWindows(seal)
+	}
 	if reveal := entry.GetRevealRound(); reveal != nil && m.isNextReveal(reveal) {
 		checkpoint := m.unsignedCheckpoints[0].CloneVT()
 		checkpoint.Signature = reveal.Signature

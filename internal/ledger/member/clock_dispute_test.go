@@ -2,7 +2,7 @@ package member_test
 
 import (
 	"crypto/rand"
-	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,8 +14,8 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/beacon/beacontest"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
+	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // newLeader returns member 1 of a ledger that has a beacon key, and whose time is machinetest.StartTime.
@@ -36,12 +36,34 @@ func newLeader(t *testing.T) *fixture {
 
 // measureSealDelay starts a leader and its peers with clocks that are ahead of the ledger by offsets, the leader's first.
 func measureSealDelay(t *testing.T, offsets ...time.Duration) time.Duration {
+	return measureSealDelayWithRelays(t, nil, offsets...)
+}
+
+// testRelay sends a keepalive each second from startsAt on.
+type testRelay struct {
+	stake            protocol.Amount
+	offset, startsAt time.Duration
+}
+
+func measureSealDelayWithRelays(t *testing.T, relays []testRelay, offsets ...time.Duration) time.Duration {
 	f := newLeader(t)
 	f.input.WallClock = machinetest.StartTime.Add(offsets[0])
+	for _, relay := range relays {
+		f.input.TotalStake += relay.stake
+	}
+	var windows []*apiv1.Attestation
+	for id := 2; id <= len(offsets); id++ {
+		windows = append(windows, machine.AttestSealWindow(machinetest.DeriveKey("member", id), protocol.ReplicaID(id), f.input.View, 0, math.MaxInt64))
+	}
 	for ; f.input.Uptime < time.Hour; f.input.Uptime, f.input.WallClock = f.input.Uptime+time.Second, f.input.WallClock.Add(time.Second) {
+		for index, relay := range relays {
+			if f.input.Uptime >= relay.startsAt {
+				f.ObserveRelayClock(f.input.Uptime, member.RelayClock{RelayID: protocol.RelayID(index + 1), Stake: relay.stake, Clock: machinetest.StartTime.Add(relay.offset + f.input.Uptime)})
+			}
+		}
 		for index, offset := range offsets[1:] {
 			clock := machinetest.StartTime.Add(offset + f.input.Uptime)
-			payload, _ := (&apiv1.MemberReport{ClockMs: int64(clock), Head: f.input.Head, AppliedIndex: f.input.AppliedIndex}).MarshalVT()
+			payload, _ := (&apiv1.MemberReport{ClockMs: int64(clock), Head: f.input.Head, AppliedIndex: f.input.AppliedIndex, SealWindow: windows[index]}).MarshalVT()
 			_, err := f.Receive(f.input.Uptime, protocol.ReplicaID(index+2), payload)
 			require.NoError(t, err)
 		}
@@ -76,9 +98,18 @@ func TestLargeStepWaitsWhileAMemberContradictsIt(t *testing.T) {
 }
 
 func TestClocksThatAllStartAheadMoveNoLedgerTime(t *testing.T) {
-	var violation error
-	if delay := measureSealDelay(t, time.Hour, time.Hour, time.Hour); delay < time.Hour {
-		violation = fmt.Errorf("after %v the leader sealed a time that is an hour ahead", delay)
+	const step, never = time.Hour, time.Hour
+	for name, test := range map[string]struct {
+		relays        []testRelay
+		expectedDelay time.Duration
+	}{
+		"the relays' clocks are right":          {[]testRelay{{stake: 100}}, never},
+		"a cartel confirms the step first":      {[]testRelay{{15, step, 0}, {85, 0, 2 * time.Second}}, never},
+		"most of the responding stake dissents": {[]testRelay{{10, step, 0}, {20, 0, 0}, {70, 0, never}}, never},
+		"a long outage":                         {[]testRelay{{100, step, 0}}, time.Second},
+		"a cartel denies a long outage":         {[]testRelay{{15, 0, 0}, {85, step, 0}}, time.Second},
+		"a long outage that no relay outlasted": {[]testRelay{{100, step, never}}, 2 * time.Second},
+	} {
+		require.Equal(t, test.expectedDelay, measureSealDelayWithRelays(t, test.relays, step, step, step), name)
 	}
-	expectedfailure.Require(t, "all-clocks-start-ahead", violation, "sealed a time that is an hour ahead")
 }

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
@@ -23,7 +24,7 @@ const confirmationInterval = 100 * time.Millisecond
 type Config struct {
 	machine.DriverConfig
 	MaxRulesVersion uint32
-	// TrustsClock keeps the first reading of the wall clock even if it is far ahead of a running majority's clocks.
+	// TrustsClock keeps the first reading of the wall clock even if it is far ahead of a running majority's clocks, or the relays'.
 	TrustsClock bool
 	// GetRootHash returns the root of the first recordCount records of the node's history.
 	GetRootHash func(recordCount uint64) (protocol.Hash, error)
@@ -40,6 +41,8 @@ type Input struct {
 	AppliedIndex uint64
 	IsLeader     bool
 	VoterIDs     []protocol.ReplicaID
+	// TotalStake is that of the relays.
+	TotalStake protocol.Amount
 
 	IsMembershipFileUnwritable bool
 }
@@ -53,7 +56,7 @@ type Status struct {
 	ClockOffset time.Duration
 	// SealClockOffset is the node's wall clock minus the time of the next seal, as of the last Step in which a majority reported.
 	SealClockOffset time.Duration
-	// AwaitsClocks is true while the node, as a leader, would seal no round because a large step of the time is in dispute.
+	// AwaitsClocks is true while the node consents to no seal because a large step of the time is in dispute.
 	AwaitsClocks bool
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
 	AgreeingPeerIDs []protocol.ReplicaID
@@ -111,7 +114,10 @@ type Core struct {
 
 // New returns the core of member config.ID.
 func New(config Config) *Core {
-	return &Core{config: config, driver: machine.NewDriver(config.DriverConfig), peers: map[protocol.ReplicaID]*peer{}}
+	driver := machine.NewDriver(config.DriverConfig)
+	return &Core{config: config, driver: driver, peers: map[protocol.ReplicaID]*peer{}, dispute: clockDispute{
+		reportTimeout: driver.GetMaxClockLead(), keepaliveTimeout: 2 * genesis.GetPresenceInterval(config.Genesis.Parameters), ignoresRelays: config.TrustsClock,
+	}}
 }
 
 // GetStatus returns the status as of the last Step.
@@ -153,15 +159,15 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	if hasMajority {
 		c.status.SealClockOffset = input.WallClock.Sub(bounds.estimateSealTime(input.View.Time, c.driver.GetMaxClockLead()))
 	}
-	c.driver.SetMinSealTime(bounds.extrapolated)
-	c.driver.SetMajorityClock(bounds.earliest)
-	c.driver.SetStaleReports(!hasMajority)
+	c.driver.SetClocks(machine.Clocks{
+		MajorityClock: bounds.earliest, MinSealTime: bounds.extrapolated, AreReportsStale: !hasMajority, IsDisputed: c.status.AwaitsClocks,
+	})
 	c.driver.SetSilentPeers(c.listSilentPeers(running))
 	if err != nil {
 		return actions, err
 	}
 	if isConfirmed {
-		if actions, err = c.driver.Step(now, input.View, input.IsLeader && !c.status.AwaitsClocks); actions.Broadcast != nil {
+		if actions, err = c.driver.Step(now, input.View, input.IsLeader); actions.Broadcast != nil {
 			c.driverReport, c.isReportDue = actions.Broadcast, true
 		}
 	} else {
@@ -217,7 +223,7 @@ func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol
 	slices.Sort(status.unwritableFileIDs)
 	slices.Sort(clocks)
 	status.MedianClock = clocks[len(clocks)/2]
-	status.AwaitsClocks = c.dispute.update(input.View.Time, clocks, len(input.VoterIDs), input.Uptime, c.driver.GetMaxClockLead())
+	status.AwaitsClocks = c.dispute.update(input, clocks)
 	status.ClockOffset = input.WallClock.Sub(status.MedianClock)
 	status.SealClockOffset = c.status.SealClockOffset
 	return status

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -47,4 +48,28 @@ func TestRollingRestartFollowsAStepOfAllClocksOnlyIfTheyAreTrusted(t *testing.T)
 		cluster.WaitUntilServing(id)
 	}
 	cluster.WaitUntil("the ledger's time follows the step", func() bool { return getLedgerLead() > step/2 })
+}
+
+func TestRelaysKeepNodesThatAllStartAheadFromSettlingTheFuture(t *testing.T) {
+	t.Parallel()
+	var offset atomic.Int64
+	n := startNetwork(t, ledgertest.Config{NodeCount: 3, AdjustNode: func(_ protocol.ReplicaID, config *node.Config) {
+		config.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	}})
+	ids := n.GetRunningIDs()
+	for _, id := range ids {
+		n.StopNode(id)
+	}
+	offset.Store(int64(time.Hour))
+	for _, id := range ids {
+		n.StartNode(id)
+	}
+	n.WaitUntilServing(ids...)
+	stalled := n.GetStatus()
+	require.Never(t, func() bool { return n.GetStatus().TimeMs > time.Now().Add(time.Minute).UnixMilli() },
+		4*genesis.GetPresenceInterval(n.Genesis.Parameters), 100*time.Millisecond)
+
+	offset.Store(0)
+	n.WaitForEpoch(protocol.Epoch(stalled.Epoch + 2))
+	require.Less(t, time.Until(time.UnixMilli(n.GetStatus().TimeMs)), time.Minute)
 }

@@ -138,6 +138,17 @@ func (n *lyingNetwork) forgeReveal(t *testing.T) {
 	n.requireLiarNamed("the signature of round")
 }
 
+// forgeTime would settle 70 future epochs.
+func (n *lyingNetwork) forgeTime(t *testing.T) {
+	for applied := (machine.Applied{}); applied.GetFault() == nil; {
+		status := n.GetStatus()
+		seal := &apiv1.SealRound{Round: status.SealedRound + 1, TimeMs: status.TimeMs + 70*n.Genesis.Parameters.EpochMs}
+		applied = n.propose(&apiv1.Entry{Kind: &apiv1.Entry_SealRound{SealRound: seal}})
+		require.Nil(t, applied.Record)
+	}
+	n.requireLiarNamed("windows")
+}
+
 // forgeLineage would give the liar a beacon key of its own.
 func (n *lyingNetwork) forgeLineage(t *testing.T) {
 	lineage := &apiv1.Lineage{Id: 1, Name: "forged", StartedAtMs: time.Now().UnixMilli(), NewKeyHolderIds: []uint64{uint64(n.liarID)}}
@@ -154,6 +165,7 @@ func TestForgedEntriesChangeNothingAndNameTheirProposer(t *testing.T) {
 		t.Run("transfer", n.forgeTransfer)
 		t.Run("verdict", n.forgeVerdict)
 		t.Run("reveal", n.forgeReveal)
+		t.Run("time", n.forgeTime)
 		t.Run("lineage", n.forgeLineage)
 		// The forged entries are still in the log that this node replays.
 		n.StopNode(n.getHonestID())

@@ -41,6 +41,7 @@ type roundRunner struct {
 	startTime     time.Time
 	logger        *slog.Logger
 	reports       chan peerReport
+	relayClocks   chan member.RelayClock
 	statusChanged chan struct{}
 	// repairs passes the peers' repair messages to the scrubRunner.
 	repairs                      chan peerRepair
@@ -59,6 +60,7 @@ func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger)
 		startTime:      time.Now(),
 		logger:         config.Logger,
 		reports:        make(chan peerReport, reportQueueLength),
+		relayClocks:    make(chan member.RelayClock, relayClockQueueLength),
 		statusChanged:  make(chan struct{}, 1),
 		repairs:        make(chan peerRepair, repairQueueLength),
 		clockWarning:   rate.Sometimes{Interval: time.Minute},
@@ -91,7 +93,7 @@ func (r *roundRunner) run(ctx context.Context, log *replica.Replica) error {
 		status := log.GetStatus()
 		current := r.ledger.summary.Load()
 		if status.IsRecovered {
-			timeout, err := r.step(log, current.view, status.IsLeader)
+			timeout, err := r.step(log, current, status.IsLeader)
 			if err != nil {
 				return err
 			}
@@ -121,8 +123,14 @@ func (r *roundRunner) receiveReport(report peerReport) {
 	}
 }
 
-func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader bool) (timeout time.Duration, err error) {
-	input := member.Input{View: view, IsLeader: isLeader, VoterIDs: log.ListVoters(), IsMembershipFileUnwritable: log.IsMembershipFileUnwritable()}
+func (r *roundRunner) step(log *replica.Replica, current *summary, isLeader bool) (timeout time.Duration, err error) {
+	input := member.Input{
+		View: current.view, TotalStake: protocol.Amount(current.status.TotalStake), IsLeader: isLeader, VoterIDs: log.ListVoters(),
+		IsMembershipFileUnwritable: log.IsMembershipFileUnwritable(),
+	}
+	for range len(r.relayClocks) {
+		r.core.ObserveRelayClock(time.Since(r.startTime), <-r.relayClocks)
+	}
 	input.Head, input.AppliedIndex = r.ledger.getHead()
 	input.WallClock, input.Uptime = protocol.NewTimestamp(r.now()), time.Since(r.startTime)
 	actions, err := r.core.Step(input)
@@ -140,8 +148,8 @@ func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader boo
 	}
 	if status.AwaitsClocks {
 		r.disputeWarning.Do(func() {
-			r.logger.Warn("rounds wait until every member's clock confirms a large step of the ledger's time; check the hosts' clocks",
-				"ledger_time", view.Time.Time(), "median_clock", status.MedianClock.Time())
+			r.logger.Warn("rounds wait until the members' and the relays' clocks confirm a large step of the ledger's time; check the hosts' clocks",
+				"ledger_time", current.view.Time.Time(), "median_clock", status.MedianClock.Time())
 		})
 	}
 	for _, proposal := range actions.Proposals {

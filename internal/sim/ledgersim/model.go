@@ -101,7 +101,7 @@ func (m *model) observeEntry(p *process, index uint64, commands [][]byte) {
 		}
 		entry, err := machine.DecodeEntry(command)
 		m.world.requireNoError(err)
-		applied := m.reference.ApplyDecoded(entry)
+		applied := m.reference.Apply(command)
 		record.results = append(record.results, applied.Result)
 		m.checkApplied(entry, applied)
 	}

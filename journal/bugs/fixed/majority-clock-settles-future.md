@@ -16,7 +16,7 @@ clock to be synchronized.
 **Rejected.** Waiting without a limit lets one slow clock stop the ledger after a long outage: the nodes see the same clocks in both
 cases. Sealing on the slower clock meanwhile would date the outage wrongly for publishers' reports.
 
-**What remains.** See [all-clocks-start-ahead](../all-clocks-start-ahead.md).
+**What remains.** See [all-clocks-start-ahead](all-clocks-start-ahead.md).
 
 **Cost.** After an outage of over two minutes, rounds resume up to 6 s later if a member is down, and up to ten minutes later if one
 member's clock is over two minutes slow but not behind the last round. Transfers are served meanwhile.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by.** An independent check of [all-clocks-start-ahead](../all-clocks-start-ahead.md), by reading. A test then showed it.
+**Found by.** An independent check of [all-clocks-start-ahead](all-clocks-start-ahead.md), by reading. A test then showed it.
 
 **Symptom.** All clocks stepped a day ahead, which the running nodes limited. After a restart of one node at a time, as in an upgrade,
 rounds stopped while the last node disputed the step, and its restart would have moved the ledger's time for good.

@@ -120,6 +120,7 @@ func (l *Ledger) Submit(signer identity.PrivateKey, body *apiv1.TransactionBody)
 func (l *Ledger) RunRound() []*apiv1.Event {
 	view := l.GetMachine().GetView()
 	seal := &apiv1.SealRound{Round: uint64(view.SealedRound) + 1, TimeMs: int64(view.Time) + l.Genesis.Parameters.RoundMs}
+	AttachWindows(view, seal, 1)
 	sealed := l.applyMessage(&apiv1.Entry{Kind: &apiv1.Entry_SealRound{SealRound: seal}})
 
 	// With one member, its share is the threshold signature.
@@ -128,6 +129,15 @@ func (l *Ledger) RunRound() []*apiv1.Event {
 	require.NoError(l.t, err)
 	reveal := &apiv1.RevealRound{Round: seal.Round, Signature: signature}
 	return append(sealed.Events, l.applyMessage(&apiv1.Entry{Kind: &apiv1.Entry_RevealRound{RevealRound: reveal}}).Events...)
+}
+
+// AttachWindows adds the consent of memberIDs to the seal that follows view, if its rules ask for that.
+func AttachWindows(view machine.View, seal *apiv1.SealRound, memberIDs ...int) {
+	for _, id := range memberIDs {
+		if sealTime := protocol.Timestamp(seal.TimeMs); view.RulesVersion >= machine.AttestedRulesVersion {
+			seal.Windows = append(seal.Windows, machine.AttestSealWindow(DeriveKey("member", id), protocol.ReplicaID(id), view, sealTime, sealTime))
+		}
+	}
 }
 
 // WriteExport writes the history up to the last seal.

@@ -1,10 +1,11 @@
 # A ledger leader that lies can choose among several values of a beacon round
 
-Status: open
+Status: fixed
 
-Known issue (Ledger and access): A ledger leader that lies can choose among several values of a beacon round. †
+**Closed as a stated limit,** not removed. A correct member signs one checkpoint of a round, and a value needs half of the correct members, so one liar
+gets at most two values. That at most doubles the chance of a captured panel, and leaves members with different histories, which a witness proves.
 
-**Found by.** A review of the beacon's trust; see [beacon-trust](../beacon-trust.md#not-solved).
+**Found by.** A review of the beacon's trust; see [beacon-trust](../../beacon-trust.md#not-solved).
 
 **Symptom.** A leader that violates Raft shows two followers different seals of one round, and completes a signature
 with each. It publishes the one whose draws it prefers, and `verify` accepts that history. This needs a modified node;
@@ -23,7 +24,7 @@ The keys of a retired majority can likewise sign another history from their time
 genesis sees two histories with equally valid signatures, so no format separates them. `verify --checkpoint` and
 `--extends` supply the missing input.
 
-**Test.** `TestLyingLeaderObtainsOneValueOfARound` in internal/ledger/machine, as an expected failure.
+**Test.** `TestLyingLeaderObtainsAtMostTwoValuesOfARound` in internal/ledger/machine.
 
 **Independent check.** By reasoning only. The argument is right if only the members take part and the liar can also delay
 messages between the others. It extends to the sizes that it omits: two majorities of five, or of seven, may share only the
@@ -38,7 +39,7 @@ retired keys holds.
 **The impossibility, exactly.** No rules version, and no other protocol, has all four of these properties with 3, 5 or 7 members. Each is promised.
 
 1. *Any majority suffices.* A majority completes rounds while nobody else answers, since the others may have crashed.
-2. *Messages may be delayed* for any time ([threat model](../../docs/threat-model.md)).
+2. *Messages may be delayed* for any time ([threat model](../../../docs/threat-model.md)).
 3. *No prediction.* No member knows a round's value while it can still change the round's inputs, such as its cases.
 4. *No bias.* No member changes the distribution of the value in the history that continues.
 
@@ -56,5 +57,5 @@ The argument uses no property of Raft, of the signature or of the signed message
 | Echo the seal, and sign after all echoes or a timeout | Holds only without 2. An unsigned echo also cannot tell a lying leader from a follower that has diverged, so one bad release could stop the beacon |
 | Let relays countersign the seal | Breaks 1, at the time when dead relays must be replaced |
 
-The design's fault model has ledger nodes that do not lie, and within it all four hold. A second independent check, by reasoning, could not break this argument. It noted one more premise:
+With ledger nodes that do not lie, all four hold. A second independent check, by reasoning, could not break this argument. It noted one more premise:
 a member can copy its state, which a trusted hardware counter would prevent.
