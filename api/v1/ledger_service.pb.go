@@ -2573,7 +2573,9 @@ type Earning struct {
 	WithheldAmount  uint64 `protobuf:"varint,7,opt,name=withheld_amount,json=withheldAmount,proto3" json:"withheld_amount,omitempty"`
 	DowntimeAmount  uint64 `protobuf:"varint,8,opt,name=downtime_amount,json=downtimeAmount,proto3" json:"downtime_amount,omitempty"`
 	ForfeitedAmount uint64 `protobuf:"varint,9,opt,name=forfeited_amount,json=forfeitedAmount,proto3" json:"forfeited_amount,omitempty"`
-	// payment.amount, seat_fees and flag_rewards, less those three.
+	// The relay's share of the seat fees that the court's treasury could not pay.
+	CourtLevy uint64 `protobuf:"varint,100,opt,name=court_levy,json=courtLevy,proto3" json:"court_levy,omitempty"`
+	// payment.amount, seat_fees and flag_rewards, less those four.
 	NetAmount uint64 `protobuf:"varint,10,opt,name=net_amount,json=netAmount,proto3" json:"net_amount,omitempty"`
 	// The parts of withheld_amount and downtime_amount: one for each sponsor and cause, and one for each case.
 	Deductions []*PayDeduction `protobuf:"bytes,11,rep,name=deductions,proto3" json:"deductions,omitempty"`
@@ -2681,6 +2683,13 @@ func (x *Earning) GetDowntimeAmount() uint64 {
 func (x *Earning) GetForfeitedAmount() uint64 {
 	if x != nil {
 		return x.ForfeitedAmount
+	}
+	return 0
+}
+
+func (x *Earning) GetCourtLevy() uint64 {
+	if x != nil {
+		return x.CourtLevy
 	}
 	return 0
 }
@@ -4547,7 +4556,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
 	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12'\n" +
 	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\x12%\n" +
-	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xca\x05\n" +
+	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xe9\x05\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +
@@ -4559,6 +4568,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0fwithheld_amount\x18\a \x01(\x04R\x0ewithheldAmount\x12'\n" +
 	"\x0fdowntime_amount\x18\b \x01(\x04R\x0edowntimeAmount\x12)\n" +
 	"\x10forfeited_amount\x18\t \x01(\x04R\x0fforfeitedAmount\x12\x1d\n" +
+	"\n" +
+	"court_levy\x18d \x01(\x04R\tcourtLevy\x12\x1d\n" +
 	"\n" +
 	"net_amount\x18\n" +
 	" \x01(\x04R\tnetAmount\x12;\n" +

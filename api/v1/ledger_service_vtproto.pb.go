@@ -922,6 +922,7 @@ func (m *Earning) CloneVT() *Earning {
 	r.WithheldAmount = m.WithheldAmount
 	r.DowntimeAmount = m.DowntimeAmount
 	r.ForfeitedAmount = m.ForfeitedAmount
+	r.CourtLevy = m.CourtLevy
 	r.NetAmount = m.NetAmount
 	r.PayingStreamCount = m.PayingStreamCount
 	r.UnderfundedStreamCount = m.UnderfundedStreamCount
@@ -2944,6 +2945,9 @@ func (this *Earning) EqualVT(that *Earning) bool {
 		return false
 	}
 	if this.Abridged != that.Abridged {
+		return false
+	}
+	if this.CourtLevy != that.CourtLevy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6085,6 +6089,13 @@ func (m *Earning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CourtLevy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CourtLevy))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Abridged {
 		i--
 		if m.Abridged {
@@ -8793,6 +8804,9 @@ func (m *Earning) SizeVT() (n int) {
 	}
 	if m.Abridged {
 		n += 3
+	}
+	if m.CourtLevy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CourtLevy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14861,6 +14875,25 @@ func (m *Earning) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Abridged = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CourtLevy", wireType)
+			}
+			m.CourtLevy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CourtLevy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

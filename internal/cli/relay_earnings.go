@@ -75,7 +75,8 @@ func describeEarning(earning *apiv1.Earning) []output.Record {
 		Add("forfeited", earning.ForfeitedAmount).
 		Add("reasons", strings.Join(figures.ExplainEarning(earning), "; ")).
 		Add("undecided_ms", earning.Payment.GetUndecidedMs()).
-		Add("carried_unpaid_ms", earning.Payment.GetCarriedUnpaidMs())}
+		Add("carried_unpaid_ms", earning.Payment.GetCarriedUnpaidMs()).
+		Add("court_levy", earning.CourtLevy)}
 }
 
 // itemizeEarning returns lines that add up to the net amount.
@@ -96,6 +97,7 @@ func itemizeEarning(earning *apiv1.Earning) (records []output.Record) {
 	addLine(0, int64(earning.FlagRewards), apiv1.MovementKind_MOVEMENT_KIND_FLAG_REWARD)
 	addLine(0, -int64(earning.WithheldAmount), apiv1.MovementKind_MOVEMENT_KIND_PAY_WITHHOLDING)
 	addLine(0, -int64(earning.DowntimeAmount), apiv1.MovementKind_MOVEMENT_KIND_DOWNTIME_DEDUCTION)
+	addLine(0, -int64(earning.CourtLevy), apiv1.MovementKind_MOVEMENT_KIND_COURT_LEVY)
 	addLine(0, -int64(earning.ForfeitedAmount), apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT)
 	return records
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -47,11 +48,11 @@ func (w *recordWriter) addEarnings(settlement *apiv1.Settlement) {
 // addCourtIncome indexes the movements that change a relay's earnings but that no other event states.
 func (w *recordWriter) addCourtIncome(sequence uint64, movements []*apiv1.Movement) {
 	for index, movement := range movements {
-		if kind := movement.Kind; kind == apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE || kind == apiv1.MovementKind_MOVEMENT_KIND_FLAG_REWARD {
-			key := encodeKey(courtIncomeTable, uint64(movement.Destination.GetRelayId()), movement.Epoch, sequence, uint64(index))
-			w.set(key, encodeNumbers(uint64(kind), movement.Amount))
-		}
-		if movement.Kind == apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT {
+		switch movement.Kind {
+		case apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE, apiv1.MovementKind_MOVEMENT_KIND_FLAG_REWARD, apiv1.MovementKind_MOVEMENT_KIND_COURT_LEVY:
+			relayID := cmp.Or(movement.Destination.GetRelayId(), movement.Source.GetRelayId())
+			w.set(encodeKey(courtIncomeTable, uint64(relayID), movement.Epoch, sequence, uint64(index)), encodeNumbers(uint64(movement.Kind), movement.Amount))
+		case apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT:
 			w.set(encodeKey(forfeitTable, uint64(movement.Source.GetRelayId()), movement.Epoch), nil)
 		}
 	}
@@ -153,15 +154,18 @@ func (a *Archive) readEarnings(relayID uint32, first, last uint64) ([]*apiv1.Ear
 	})
 	incomeErr := a.scan(encodeKey(courtIncomeTable, uint64(relayID), first), encodeKey(courtIncomeTable, uint64(relayID), last, math.MaxUint64), ascending,
 		func(key, value []byte) (bool, error) {
-			if earning := earnings[decodeNumber(key, 1)-first]; decodeNumber(value, 0) == uint64(apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE) {
+			switch earning := earnings[decodeNumber(key, 1)-first]; apiv1.MovementKind(decodeNumber(value, 0)) {
+			case apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE:
 				earning.SeatFees += decodeNumber(value, 1)
-			} else {
+			case apiv1.MovementKind_MOVEMENT_KIND_COURT_LEVY:
+				earning.CourtLevy += decodeNumber(value, 1)
+			default:
 				earning.FlagRewards += decodeNumber(value, 1)
 			}
 			return true, nil
 		})
 	for _, earning := range earnings {
-		earning.NetAmount = earning.Payment.Amount + earning.SeatFees + earning.FlagRewards - earning.WithheldAmount - earning.DowntimeAmount
+		earning.NetAmount = earning.Payment.Amount + earning.SeatFees + earning.FlagRewards - earning.WithheldAmount - earning.DowntimeAmount - earning.CourtLevy
 	}
 	return earnings, errors.Join(paymentErr, summaryErr, deductionErr, incomeErr)
 }

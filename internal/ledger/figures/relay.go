@@ -80,6 +80,7 @@ func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 		addReason(deduction.Cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, "%d withheld by sponsor %d on %d receipts", amount, deduction.SponsorId, count)
 		addReason(deduction.Cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS, "%d withheld by sponsor %d on %d path faults", amount, deduction.SponsorId, count)
 	}
+	addReason(earning.CourtLevy > 0, "%d levied for jurors' fees", earning.CourtLevy)
 	addReason(earning.ForfeitedAmount > 0, "%d forfeited by the ejection", earning.ForfeitedAmount)
 	return reasons
 }

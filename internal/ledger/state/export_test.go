@@ -19,3 +19,6 @@ func ListEnabledRules(version uint32) (names []string) {
 func (s *State) DisableRule(name string) {
 	*(*bool)(unsafe.Pointer(reflect.ValueOf(s.rules).Elem().FieldByName(name).UnsafeAddr())) = false
 }
+
+// SetMaxRequestCount lowers the limit of the rules in force.
+func (s *State) SetMaxRequestCount(count int) { s.rules.maxRequestCount = count }

@@ -53,11 +53,14 @@ func (s *State) CheckFee(checked transaction.Checked) error {
 // chargeFee changes nothing when it returns an error.
 func (s *State) chargeFee(checked transaction.Checked) error {
 	freeUnits, fee, err := s.selectPayment(checked)
+	if err != nil {
+		return err
+	}
 	if freeUnits > 0 {
 		s.usedFreeUnits[checked.Signer] += freeUnits
 	}
 	s.burnFee(apiv1.MovementKind_MOVEMENT_KIND_TRANSACTION_FEE, checked.Signer, fee)
-	return err
+	return nil
 }
 
 // selectPayment returns what checked costs its signer: either free units or a fee. The admin, who grants
@@ -70,13 +73,13 @@ func (s *State) selectPayment(checked transaction.Checked) (freeUnits, fee uint6
 	// A transfer can create an account, so a free one would let the account table grow with every epoch.
 	isPayment := checked.Body.GetTransfer() != nil || checked.Body.GetTopUpStream() != nil
 	if !isPayment && s.usedFreeUnits[signer]+unitCount <= s.getFreeUnits(signer) {
-		return unitCount, 0, nil
+		return unitCount, 0, s.checkRequestLimit(s.rules.maxRequestCount)
 	}
 	fee = unitCount * transaction.GetUnitFee(s.parameters)
 	if balance := s.balances[signer]; balance < fee {
 		return 0, 0, transaction.Reject(transaction.FeeUnpaid, "account %s has balance %d, needs a fee of %d", signer, balance, fee)
 	}
-	return 0, fee, nil
+	return 0, fee, s.checkRequestLimit(s.rules.maxRequestCount / 2)
 }
 
 func (s *State) getFreeUnits(key identity.PublicKey) (unitCount uint64) {

@@ -15,6 +15,10 @@ const (
 	// MaxStakedRelayCount bounds the relays that have not withdrawn, and with it the payments of a settlement.
 	MaxStakedRelayCount = 100_000
 
+	// maxRequestCount bounds the remembered requests, at about 350 bytes each. Those that pay a fee stop at half of it, which
+	// is 35,000 a second with the default lifetime, so that no flood of transfers displaces the roles' reports.
+	maxRequestCount = 1 << 23
+
 	// maxMovementsPerSeal ends a seal before a further epoch, so that only one large settlement enters a record.
 	maxMovementsPerSeal = 50_000
 	// maxEventBytes is the size of one entry's events above which its settlements are abridged. It fits an API response.
@@ -46,6 +50,14 @@ func (s *State) getRegistrationFee(price idPrice, usedCount, addedCount int) uin
 		}
 	}
 	return scaleSaturating(unitCount, transaction.GetUnitFee(s.parameters), 1)
+}
+
+// checkRequestLimit refuses a further request, because none can be forgotten before its expiry.
+func (s *State) checkRequestLimit(limit int) error {
+	if count := len(s.requests.locations); limit > 0 && count >= limit {
+		return transaction.Reject(transaction.LimitExceeded, "ledger holds %d unexpired requests, limit is %d; retry later", count, limit)
+	}
+	return nil
 }
 
 // checkLiveStreamLimit lets a sponsor hold no more streams than it leaves to the others.

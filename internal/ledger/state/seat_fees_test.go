@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 )
 
 // sumSeatFees returns the fees for the votes of all closed cases, and the part that was paid. It omits the accused, which forfeits its own.
@@ -49,7 +50,8 @@ func (n *courtNetwork) slashAccused() {
 }
 
 func TestSeatFeesArePaidOnceTheTreasuryFills(t *testing.T) {
-	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+	requireFixedByLegacyRules3(t, func(t *testing.T, network *statetest.Network) bool {
+		n := populateCourtNetwork(t, network)
 		require.Zero(t, n.reportPathFaults(n.flaggerID).RejectionCode)
 		n.runAudits(2 * epochLength)
 		_, paid := n.sumSeatFees()
@@ -62,7 +64,7 @@ func TestSeatFeesArePaidOnceTheTreasuryFills(t *testing.T) {
 }
 
 func TestSeatFeeAfterAWithdrawalNamesItsRelay(t *testing.T) {
-	n := launchCourtNetwork(t)
+	n := newCourtNetwork(t, lastLegacyVersion)
 	require.Zero(t, n.reportPathFaults(n.flaggerID).RejectionCode)
 	n.runAudits(2 * epochLength)
 	var jurorID uint32

@@ -103,6 +103,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		}
 	}
 	s.deductFromLatePay(builder.latePays)
+	s.levyCourtDeficit(settlement.Payments)
 	return settlement
 }
 

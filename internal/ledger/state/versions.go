@@ -28,6 +28,8 @@ type ruleSet struct {
 	relayIDPrice, streamIDPrice idPrice
 	maxStakedRelayCount         int
 	maxEventBytes               int
+	// maxRequestCount is 0 for no limit.
+	maxRequestCount int
 
 	// carriesRounding takes each relay's and stream's rounding error into the next settlement.
 	carriesRounding bool
@@ -180,6 +182,7 @@ func getRuleSet(version uint32) *ruleSet {
 	case 4:
 		rules := getRuleSet(3)
 		rules.version = 4
+		rules.maxRequestCount = maxRequestCount
 		rules.activate = (*State).activateRules4
 		rules.parseTransaction = transaction.ParseStrictly
 		return rules

@@ -85,9 +85,21 @@ func requireFixedByRules2(t *testing.T, isCorrect func(t *testing.T, network *st
 	requireFixedByRules(t, 2, isCorrect)
 }
 
+// lastLegacyVersion is the last version of the rules that package legacy implements.
+const lastLegacyVersion = 3
+
+// requireFixedByLegacyRules3 is requireFixedByRules for a scenario whose figures hold only up to lastLegacyVersion.
+func requireFixedByLegacyRules3(t *testing.T, isCorrect func(t *testing.T, network *statetest.Network) bool) {
+	requireFixedWithin(t, 3, lastLegacyVersion, isCorrect)
+}
+
 // requireFixedByRules runs one scenario under the version before fixedVersion, where it requires the fault, and under each later one.
 func requireFixedByRules(t *testing.T, fixedVersion uint32, isCorrect func(t *testing.T, network *statetest.Network) bool) {
-	for version := fixedVersion - 1; version <= state.MaxRulesVersion; version++ {
+	requireFixedWithin(t, fixedVersion, state.MaxRulesVersion, isCorrect)
+}
+
+func requireFixedWithin(t *testing.T, fixedVersion, lastVersion uint32, isCorrect func(t *testing.T, network *statetest.Network) bool) {
+	for version := fixedVersion - 1; version <= lastVersion; version++ {
 		t.Run(fmt.Sprint("rules ", version), func(t *testing.T) {
 			t.Parallel()
 			network := statetest.NewNetworkWithRules(t, epochLength, version)

@@ -46,6 +46,7 @@ func checkHeldPay(h *History, report reportFunc) {
 	}
 	reducingKinds := []apiv1.MovementKind{
 		apiv1.MovementKind_MOVEMENT_KIND_PAY_WITHHOLDING, apiv1.MovementKind_MOVEMENT_KIND_DOWNTIME_DEDUCTION, apiv1.MovementKind_MOVEMENT_KIND_STAKE_RESTORATION,
+		apiv1.MovementKind_MOVEMENT_KIND_COURT_LEVY,
 	}
 	for _, event := range h.ListEvents() {
 		for _, movement := range event.GetMoneyMoved().GetMovements() {

@@ -1,8 +1,6 @@
 # Jurors earn nothing until somebody has forfeited money
 
-Status: open
-
-Known issue (Honest relays): Jurors earn nothing until somebody has forfeited money.
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -36,4 +34,5 @@ stated exception applies. They stay unpaid if there is no successor, as when the
 
 **Cost.** One record for each relay with a claim. `TestSeatFeesArePaidOnceTheTreasuryFills` and `TestInterruptedCasePaysItsSeatsWithItsSuccessor` in internal/ledger/state test both fixes.
 
-**Script.** [jurors-unpaid-with-empty-treasury.sh](../../test/reproductions/core/jurors-unpaid-with-empty-treasury.sh)
+**Fixed under rules 4,** by changing who funds the court: the next settlement [levies the deficit](../../paid-time.md#the-courts-fees) on its payments, up to 1% of them.
+`TestLevyPaysTheSeatsOfANetworkWithoutForfeits` shows the fault under rules 3 and its absence under rules 4.
