@@ -7,14 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 	"runtime/debug"
-	"strconv"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/config"
+	"github.com/streamjury/streamjury/internal/cli/devnet"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -83,34 +82,19 @@ func (e incompleteError) Unwrap() error { return e.error }
 // parserExit carries the exit that kong requests after --help or --version.
 type parserExit struct{ code int }
 
-// decimalMapper replaces kong's own, which would read the amount 0100 as octal.
-var decimalMapper = kong.MapperFunc(func(context *kong.DecodeContext, target reflect.Value) error {
-	var text string
-	if err := context.Scan.PopValueInto("number", &text); err != nil {
-		return err
-	}
-	number, err := strconv.ParseUint(text, 10, target.Type().Bits())
-	if err != nil {
-		return fmt.Errorf("expected a whole number of at most %d bits, in digits only, but got %q", target.Type().Bits(), text)
-	}
-	target.SetUint(number)
-	return nil
-})
-
 func newParser(root *rootCommand, streams Streams) *kong.Kong {
 	version := releaseVersion
 	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
 		version = build.Main.Version
 	}
-	return kong.Must(root,
+	return kong.Must(root, append(config.ListMappers(),
 		kong.Name("streamjury"),
 		kong.Description("Sponsored message streams, carried by staked relays that juries eject for dropping traffic."),
 		kong.Vars{"version": "streamjury " + version},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.KindMapper(reflect.Uint32, decimalMapper), kong.KindMapper(reflect.Uint64, decimalMapper),
 		kong.PostBuild(config.KeepEmptyPaths),
 		kong.Writers(streams.Output, streams.Error),
-		kong.Exit(func(code int) { panic(parserExit{code}) }))
+		kong.Exit(func(code int) { panic(parserExit{code}) }))...)
 }
 
 // Run executes one command line and returns the exit code.
@@ -129,6 +113,9 @@ func Run(ctx context.Context, arguments []string, streams Streams) (exitCode int
 	}
 	var root rootCommand
 	parsed, err := newParser(&root, streams).Parse(arguments)
+	if err == nil {
+		err = config.CheckAddresses(parsed)
+	}
 	if err != nil {
 		fmt.Fprintf(streams.Error, "streamjury: %v (see --help)\n", err)
 		return exitUsage
@@ -153,7 +140,7 @@ func Run(ctx context.Context, arguments []string, streams Streams) (exitCode int
 
 func getExitCode(err error) int {
 	switch {
-	case errors.As(err, new(usageError)), errors.Is(err, client.ErrInvalidRequest):
+	case errors.As(err, new(usageError)), errors.Is(err, client.ErrInvalidRequest), errors.Is(err, devnet.ErrInvalidLayout):
 		return exitUsage
 	case errors.As(err, new(*client.RejectionError)), errors.Is(err, subscriber.ErrDenied):
 		return exitRejected

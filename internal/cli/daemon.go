@@ -95,6 +95,12 @@ func (f auditEgressFlags) newAuditDial() (transport.DialFunc, error) {
 		if sourceIP == nil {
 			return nil, newUsageError("--audit-source-ip is %q, expected an IP address", f.AuditSourceIP)
 		}
+		// With a foreign address every covert subscription would fail, and each relay look unreachable.
+		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: sourceIP})
+		if err != nil {
+			return nil, fmt.Errorf("--audit-source-ip is %s, expected an address of this host: %w", sourceIP, err)
+		}
+		_ = socket.Close()
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
 	if f.AuditProxy == "" {

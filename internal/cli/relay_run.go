@@ -60,6 +60,11 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 		return err
 	}
 	return c.runDaemon(s, relayMonitorAddress, func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) error {
+		lock, err := c.lockDataDirectory("relay", logger)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 		endpoints.Key, endpoints.Logger, endpoints.Metrics = config.Key, logger, health.Registry
 		listener, err := relay.Listen(endpoints)
 		if err != nil {

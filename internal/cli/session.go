@@ -16,8 +16,8 @@ type globalFlags struct {
 	Members   []string      `type:"path" env:"STREAMJURY_MEMBERS" placeholder:"FILE" help:"Member files of the current ledger nodes, once they differ from the genesis."`
 	Timeout   time.Duration `env:"STREAMJURY_TIMEOUT" default:"30s" help:"Time limit of each request, retries included."`
 	JSON      bool          `help:"Print the result as JSON."`
-	LogLevel  string        `env:"STREAMJURY_LOG_LEVEL" enum:"debug,info,warn,error" default:"info" help:"Least severe log level: debug, info, warn or error."`
-	LogFormat string        `env:"STREAMJURY_LOG_FORMAT" enum:"text,json" default:"text" help:"Log format: text or json."`
+	LogLevel  string        `type:"keyword" env:"STREAMJURY_LOG_LEVEL" enum:"debug,info,warn,error" default:"info" help:"Least severe log level: debug, info, warn or error."`
+	LogFormat string        `type:"keyword" env:"STREAMJURY_LOG_FORMAT" enum:"text,json" default:"text" help:"Log format: text or json."`
 }
 
 // Validate is called by kong.

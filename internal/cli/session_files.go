@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -37,7 +38,11 @@ func loadKey(flagName, path string) (identity.PrivateKey, error) {
 }
 
 func (s *session) loadGenesis() (*apiv1.Genesis, error) {
-	return loadSetting("genesis", s.Genesis, client.LoadGenesis)
+	initial, err := loadSetting("genesis", s.Genesis, client.LoadGenesis)
+	if err != nil && s.Genesis != "" {
+		err = fmt.Errorf("%w; expected the network's file from `streamjury genesis create`", err)
+	}
+	return initial, err
 }
 
 func loadMembers(paths []string) (members []*apiv1.LedgerMember, err error) {
@@ -51,7 +56,7 @@ func loadMembers(paths []string) (members []*apiv1.LedgerMember, err error) {
 			err = genesis.ValidateMembers(append(members, member))
 		}
 		if err != nil {
-			return nil, newUsageError("member file %s: %w", path, err)
+			return nil, newUsageError("member file %s: %w; expected the output of `streamjury ledger describe`", path, err)
 		}
 		members = append(members, member)
 	}

@@ -59,17 +59,6 @@ func (f tokenSecretFlag) loadTokenSecret() ([]byte, error) {
 	return loadSetting("token-secret", f.TokenSecret, keyfile.LoadSecret)
 }
 
-type dataDirectoryFlag struct {
-	DataDirectory string `type:"path" env:"STREAMJURY_DATA_DIRECTORY" placeholder:"DIRECTORY" help:"Directory for this process's state."`
-}
-
-func (f dataDirectoryFlag) checkDataDirectory() error {
-	if f.DataDirectory == "" {
-		return newMissingSettingError("data-directory")
-	}
-	return nil
-}
-
 type monitorFlag struct {
 	MonitorAddress string `env:"STREAMJURY_MONITOR_ADDRESS" placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. The default is 127.0.0.1 with port 9401 (ledger), 9402 (relay) or 9403 (sponsor)."`
 }
@@ -90,6 +79,9 @@ func (f browserTLSFlags) loadBrowserTLS(listenAddress string) (*tls.Config, erro
 				"or browser_plaintext behind an HTTPS proxy", listenAddress)
 		}
 		return nil, nil
+	}
+	if f.TLSCertificate == "" || f.TLSKey == "" {
+		return nil, newUsageError("only one of --tls-certificate and --tls-key is set, expected both PEM files")
 	}
 	config, err := transport.NewReloadingTLSConfig(f.TLSCertificate, f.TLSKey, nil)
 	if err != nil {

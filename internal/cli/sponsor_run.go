@@ -54,6 +54,11 @@ func (c *sponsorRunCommand) Run(s *session) (err error) {
 		return err
 	}
 	return c.runDaemon(s, sponsorMonitorAddress, func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) (err error) {
+		lock, err := c.lockDataDirectory("sponsor", logger)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 		if config.IssuerListener, err = listenOn("issuer-listen-address", c.IssuerListenAddress); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,7 +16,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
@@ -94,7 +94,7 @@ func decodeValues(content []byte, directory string, settings map[string]*kong.Fl
 	fields := make([]reflect.StructField, len(keys))
 	for index, key := range keys {
 		fieldType := settings[key].Target.Type()
-		if fieldType == reflect.TypeFor[time.Duration]() {
+		if fieldType == durationType {
 			fieldType = reflect.TypeFor[string]() // A bare number would be taken as nanoseconds.
 		}
 		fields[index] = reflect.StructField{
@@ -156,36 +156,43 @@ func convertValue(value any, flag *kong.Flag, directory string) any {
 	return fmt.Sprint(value)
 }
 
-var expectedForms = map[reflect.Kind]string{
-	reflect.String: "a string in quotes",
-	reflect.Slice:  `a list of strings, such as ["a", "b"]`,
-	reflect.Bool:   "true or false, without quotes",
-	reflect.Int:    "a whole number, without quotes",
-	reflect.Uint32: "a whole number, without quotes",
-	reflect.Int64:  `a duration in quotes, such as "30s"`,
-}
-
-func describeExpectedForm(target reflect.Type) string {
-	if target.Kind() == reflect.Slice && target.Elem().Kind() != reflect.String {
-		return "a list of whole numbers, such as [4, 5]"
+// findSimilarKey returns the key of settings that differs from key only in separators and letter case, or "".
+func findSimilarKey(key string, settings map[string]*kong.Flag) string {
+	removeSeparators := strings.NewReplacer("_", "", "-", "", ".", "", " ", "").Replace
+	for candidate := range settings {
+		if strings.EqualFold(removeSeparators(candidate), removeSeparators(strings.TrimPrefix(key, "STREAMJURY_"))) {
+			return candidate
+		}
 	}
-	return expectedForms[target.Kind()]
+	return ""
 }
 
 func describeError(err error, content []byte, settings map[string]*kong.Flag) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q; docs/configuration.md lists the keys", line, strings.Join(unknown.Errors[0].Key(), "."))
+		key := strings.Join(unknown.Errors[0].Key(), ".")
+		if similarKey := findSimilarKey(key, settings); similarKey != "" {
+			return fmt.Errorf("line %d: unknown key %q, expected %s", line, key, similarKey)
+		}
+		return fmt.Errorf("line %d: unknown key %q; docs/configuration.md lists the keys, and the file has no [sections]", line, key)
 	}
 	invalid, ok := errors.AsType[*toml.DecodeError](err)
 	if !ok {
 		return err
 	}
 	line, _ := invalid.Position()
+	lines := strings.Split(string(content), "\n")
+	text := strings.TrimSpace(lines[min(max(line, 1), len(lines))-1])
 	cause := strings.TrimPrefix(invalid.Error(), "toml: ")
-	if flag := settings[strings.ToLower(strings.Join(invalid.Key(), "."))]; flag != nil && strings.HasPrefix(cause, "cannot decode") {
-		cause = fmt.Sprintf("%s expects %s", GetKey(flag), describeExpectedForm(flag.Target.Type()))
+	// A syntax error has no key, and an element of a list can be on a later line than its key.
+	writtenKey, _, hasValue := strings.Cut(text, "=")
+	flag := settings[strings.ToLower(cmp.Or(strings.Join(invalid.Key(), "."), strings.TrimSpace(writtenKey)))]
+	switch {
+	case strings.Contains(cause, "already defined"):
+	case flag != nil:
+		cause = fmt.Sprintf("%s expects %s", GetKey(flag), describeExpectedForm(flag))
+	case !hasValue:
+		cause += `; expected key = value, or a comment after #`
 	}
-	lines := bytes.Split(content, []byte("\n"))
-	return fmt.Errorf("line %d, %.100q: %s", line, bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1]), cause)
+	return fmt.Errorf("line %d, %.100q: %s", line, text, cause)
 }

@@ -26,7 +26,7 @@ func parseWithFile(t *testing.T, content string, arguments ...string) (flags tes
 	path := filepath.Join(directory, "test.toml")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	t.Setenv("TEST_CONFIG", path)
-	_, err = kong.Must(&flags).Parse(arguments)
+	_, err = kong.Must(&flags, ListMappers()...).Parse(arguments)
 	return flags, directory, err
 }
 
@@ -59,15 +59,16 @@ func TestFileAsEditorsSaveIt(t *testing.T) {
 
 func TestErrorNamesLineAndCause(t *testing.T) {
 	for content, expected := range map[string]string{
-		"\nnode-key = 'a'":              `line 2: unknown key "node-key"`,
+		"\nnode-key = 'a'":              `line 2: unknown key "node-key", expected node_key`,
 		"amount = 5":                    `line 1: unknown key "amount"`,
 		"[relay]\nlimit = 1":            `line 1: unknown key "relay"`,
 		"\n\npublic = 'false'":          `line 3, "public = 'false'": public expects true or false`,
 		"timeout = 30":                  `line 1, "timeout = 30": timeout expects a duration`,
-		"timeout = '30'":                `--timeout: expected duration but got "30"`,
-		"limit = -1":                    `line 1, "limit = -1"`,
-		"node_key = node.key":           `line 1, "node_key = node.key"`,
-		"limit = 1\nlimit = 2":          `line 2`,
+		"timeout = '30'":                `--timeout: expected a duration with the unit ms, s, m or h, such as 30s or 24h, but got "30"`,
+		"limit = -1":                    `line 1, "limit = -1": limit expects a whole number from 0 to 4294967295`,
+		"node_key = node.key":           `line 1, "node_key = node.key": node_key expects a path in quotes`,
+		"limit: 5":                      `line 1, "limit: 5": expected '=' after key; expected key = value`,
+		"limit = 1\nlimit = 2":          `line 2, "limit = 2": key limit is already defined`,
 		"public = false\nPublic = true": `public is set twice`,
 	} {
 		_, _, err := parseWithFile(t, content)

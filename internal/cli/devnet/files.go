@@ -62,6 +62,9 @@ func (l Layout) getAddress(portOffset int) string {
 	return net.JoinHostPort(l.Host, strconv.Itoa(l.FirstPort+portOffset))
 }
 
+// ErrInvalidLayout reports a requested Layout with a field out of range.
+var ErrInvalidLayout = errors.New("invalid devnet setting")
+
 func (l Layout) getPortCount() int { return firstRelayPort + 2*l.RelayCount }
 
 func (l Layout) validate() error {
@@ -120,7 +123,7 @@ func openFiles(directory string, requested Layout) (*files, error) {
 	requested.FormatVersion = layoutFormatVersion
 	encoded, err := f.readOrCreate("layout.json", func() ([]byte, error) {
 		if err := requested.validate(); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", ErrInvalidLayout, err)
 		}
 		if err := requested.checkPorts(); err != nil {
 			return nil, err

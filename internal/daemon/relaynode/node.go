@@ -27,13 +27,13 @@ type Node struct {
 	address *addressCheck
 }
 
-// Run serves until ctx ends, and then returns nil.
+// Run serves until ctx ends, and then returns nil. It can return ErrSharedAddress.
 func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
 	defer config.Listener.Close()
-	node := &Node{address: &addressCheck{Listener: config.Listener, dial: config.Dial, logger: config.Logger, lastFailure: errUnchecked}}
+	node := &Node{address: newAddressCheck(config)}
 	cachePath, runFilePath := config.migrateDataDirectory()
 	if err := node.connectLedger(ctx, config, cachePath); err != nil {
 		return err
@@ -63,6 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return node.View.Run(ctx) })
 	tasks.Go(func() error { node.followLedger(ctx, config); return nil })
+	tasks.Go(func() error { return node.address.waitForSharedAddress(ctx) })
 	tasks.Go(func() error { return config.RunAuditor(ctx, node) })
 	return tasks.Wait()
 }

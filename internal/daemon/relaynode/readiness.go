@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -13,12 +15,16 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
-	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
 
 const addressCheckTimeout = 5 * time.Second
 
-var errUnchecked = errors.New("the first check is in progress")
+var (
+	errUnchecked    = errors.New("the first check is in progress")
+	errOtherReplica = errors.New("another daemon with this node key answers there")
+	// ErrSharedAddress ends Run. A publisher feeds only one of two replicas, so the other would lose the relay's messages.
+	ErrSharedAddress = errors.New("a load balancer divides the public address between daemons with this node key, expected one; give each relay its own key and address")
+)
 
 // addressCheck finds out whether the address on the ledger leads to this daemon. Until it does, the relay sends no
 // keepalive, so it is unpaid and its positions get substitutes. A confirmed address stays confirmed: later outages are
@@ -28,20 +34,30 @@ type addressCheck struct {
 	view   *view.View
 	dial   transport.DialFunc
 	logger *slog.Logger
+	// instanceID is not 0.
+	instanceID uint64
+	// isShared receives a value when the address leads both to this daemon and to another.
+	isShared chan struct{}
 
 	mutex            sync.Mutex
 	confirmedAddress string
 	lastFailure      error
 }
 
-// Accept ends the check's own connections. It takes a publisher's connection as confirmation, for a host that cannot
+func newAddressCheck(config Config) *addressCheck {
+	return &addressCheck{
+		Listener: config.Listener, dial: config.Dial, logger: config.Logger, instanceID: rand.Uint64() | 1, isShared: make(chan struct{}, 1), lastFailure: errUnchecked,
+	}
+}
+
+// Accept answers ProbeAddress. It takes a publisher's connection as confirmation, for a host that cannot
 // reach its own public address.
 func (c *addressCheck) Accept() (*relay.Client, error) {
 	accepted, err := c.Listener.Accept()
 	for ; err == nil && accepted.FirstFrame.Type() == wire.TypePing; accepted, err = c.Listener.Accept() {
-		_ = accepted.Conn.Close() // Nothing was written to it.
+		go c.answerProbe(accepted.Conn)
 	}
-	if err == nil && accepted.FirstFrame.Type() == wire.TypeAttach {
+	if err == nil && accepted.FirstFrame.Type() == wire.TypeAttach && !errors.Is(c.getError(), errOtherReplica) {
 		c.recordResult(c.view.GetSnapshot().Relay.GetAddress(), nil)
 	}
 	return accepted, err
@@ -56,16 +72,40 @@ func (c *addressCheck) confirmAddress(ctx context.Context) bool {
 	return c.getError() == nil
 }
 
-// dialOwnAddress attempts a handshake with the relay's own node key.
+// answerProbe returns at once, because one small frame fits the buffer of a new socket.
+func (c *addressCheck) answerProbe(connection net.Conn) {
+	defer connection.Close()
+	_ = connection.SetWriteDeadline(time.Now().Add(addressCheckTimeout))
+	_, _ = connection.Write(wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: c.instanceID})) // The prober sees a failure.
+}
+
+// dialOwnAddress attempts handshakes with the relay's own node key.
 func (c *addressCheck) dialOwnAddress(ctx context.Context, record *apiv1.Relay) error {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
-	connection, err := relayclient.Dial(ctx, c.dial, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
-	if err != nil {
+	instanceIDs, err := ListInstances(ctx, c.dial, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
+	isReached := instanceIDs[c.instanceID]
+	delete(instanceIDs, c.instanceID)
+	if len(instanceIDs) == 0 {
 		return err
 	}
-	defer connection.Close()
-	return connection.WriteControl(wire.TypePing, &apiv1.Ping{}) // Without a first frame it would count as a failed handshake.
+	if isReached {
+		select {
+		case c.isShared <- struct{}{}:
+		default:
+		}
+	}
+	return errOtherReplica
+}
+
+// waitForSharedAddress returns nil when ctx ends.
+func (c *addressCheck) waitForSharedAddress(ctx context.Context) error {
+	select {
+	case <-c.isShared:
+		return ErrSharedAddress
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 func (c *addressCheck) recordResult(address string, err error) {

@@ -6,12 +6,16 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/daemon/relaynode"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
@@ -87,6 +91,44 @@ func TestRelayBehindALoadBalancerThatChecksReadinessConfirmsItsAddress(t *testin
 	}
 	n.startRelay(daemon)
 	n.waitForCheck(daemon, "")
+}
+
+// newReplicaConfig returns a second daemon with the key of original, and its address.
+func newReplicaConfig(t *testing.T, original *testRelay) (relaynode.Config, string) {
+	listener, err := relay.Listen(relay.ListenerConfig{Key: original.NodeKey, Address: "127.0.0.1:0", Logger: original.config.Logger})
+	require.NoError(t, err)
+	return relaynode.Config{Genesis: original.config.Genesis, Key: original.NodeKey, Listener: listener, Logger: original.config.Logger}, listener.Addr().String()
+}
+
+func TestSecondReplicaBehindTheRelaysAddressExits(t *testing.T) {
+	n, daemon := startSingleRelay(t)
+	config, replicaAddress := newReplicaConfig(t, daemon)
+	var dialCount atomic.Int32
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == daemon.address && dialCount.Add(1)%2 == 1 {
+			address = replicaAddress
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	require.ErrorIs(t, relaynode.Run(n.NewContext(), config), relaynode.ErrSharedAddress)
+	n.waitForCheck(daemon, "")
+}
+
+// Its keepalives would turn the original's outage into a relay that is present and unreachable, which is ejected.
+func TestSecondReplicaAtAnotherAddressIsUnconfirmedUntilTheRelayMoves(t *testing.T) {
+	n, daemon := startSingleRelay(t)
+	config, replicaAddress := newReplicaConfig(t, daemon)
+	replica := new(testRelay)
+	config.OnReady = replica.node.Store
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, relaynode.Run(n.ctx, config)) })
+	n.WaitUntil("the replica is ready", func() bool { return replica.node.Load() != nil })
+	n.waitForCheck(replica, "another daemon with this node key")
+
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(daemon.ID), Address: replicaAddress}))
+	n.waitForCheck(replica, "")
+	n.waitForCheck(daemon, "another daemon with this node key")
 }
 
 func TestWithdrawnRelayIsNotReady(t *testing.T) {

@@ -1,0 +1,19 @@
+# A second daemon with a relay's key or directory runs unnoticed
+
+Status: fixed
+
+**Found by** reading what `replicas: 2`, or a rolling update, would do.
+
+**Symptom** (read). A relay checked its public address with a handshake for its own key, which a replica passes too. Behind one load balancer the publisher
+feeds only one of the two. At another address, the replica's keepalives turn an outage of the original into a relay that is present and unreachable, which is ejected.
+Relays and sponsor daemons also took no lock on their data directory.
+
+**Fix.** A daemon answers the check with a random instance ID, and the check has eight connections. If they reach only another daemon, the address stays unconfirmed.
+If they reach both, the daemon exits; a confirmed one checks no more, so the newer one leaves. Only a foreign ID counts as a replica, so that a flood
+or a proxy that drops connections cannot end a relay. Each directory has a lock file.
+
+**Limits.** Two replicas that start together can both exit, or one can confirm before the other listens. A load balancer that hashes the source address hides
+a replica from half of the checks, and a publisher's connection before the first check confirms the address.
+
+**Tests.** `TestSecondReplicaBehindTheRelaysAddressExits` and `TestSecondReplicaAtAnotherAddressIsUnconfirmedUntilTheRelayMoves` in internal/daemon/relaynode;
+`TestDataDirectoryServesOneDaemonAtATime` in internal/cli.
