@@ -46,6 +46,7 @@ type rootCommand struct {
 	Devnet    devnetCommand    `cmd:"" help:"Run a small persistent network on this machine."`
 	Publish   publishCommand   `cmd:"" help:"Publish each line of standard input to a stream."`
 	Subscribe subscribeCommand `cmd:"" help:"Print a stream's messages, one on each line."`
+	Gateway   gatewayCommand   `cmd:"" help:"Publish and subscribe for other programs, over NATS, MQTT and HTTP."`
 	Status    statusCommand    `cmd:"" help:"Show the network's status."`
 	Dashboard dashboardCommand `cmd:"" help:"Serve a read-only web view of the network."`
 

@@ -1,0 +1,186 @@
+// Package gateway lets programs in any language publish and subscribe over NATS and HTTP. It holds the publisher key or the
+// token, and verifies every message. journal/gateway.md has the design.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/nats-io/nats.go"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/streamjury/streamjury/publisher"
+	"github.com/streamjury/streamjury/subscriber"
+)
+
+const (
+	// slowClientTimeout is how long a client may be behind before it is disconnected.
+	slowClientTimeout = 10 * time.Second
+	// shutdownTimeout is the time to publish and confirm the input that has arrived before a shutdown.
+	shutdownTimeout = 5 * time.Second
+)
+
+// Config configures a gateway. It needs a Publisher, a Watchlist, or both.
+type Config struct {
+	DataDirectory string
+	// Publisher needs no StateDirectory or Logger.
+	Publisher *publisher.Config
+	Watchlist Watchlist
+	// Request has the token and the options of every subscription.
+	Request      subscriber.Request
+	Access       Access
+	HTTPListener net.Listener
+	NATS         NATSConfig
+	// Timeout bounds a POST, and each request to a server.
+	Timeout time.Duration
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// OnReady is called once clients can connect. Subscriptions open in the background.
+	OnReady func()
+}
+
+type gateway struct {
+	Config
+	// sender is nil without Config.Publisher.
+	sender   *sender
+	receiver *subscriber.Client
+	metrics  metrics
+	// failureLog keeps a feed of bad messages from filling the log.
+	failureLog rate.Sometimes
+	// stop ends the gateway with an error.
+	stop context.CancelCauseFunc
+}
+
+// Run serves until ctx ends. It returns nil only if every message that the publisher accepted is confirmed.
+func Run(parent context.Context, config Config) error {
+	defer config.HTTPListener.Close()
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(config.DataDirectory, "lock"))
+	if isLocked, err := lock.TryLock(); err != nil || !isLocked {
+		return errors.Join(fmt.Errorf("cannot lock %s; each gateway needs its own data directory", config.DataDirectory), err)
+	}
+	defer lock.Close()
+	ctx, stop := context.WithCancelCause(parent)
+	defer stop(nil)
+	g := &gateway{
+		Config: config, receiver: subscriber.NewClient(subscriber.Config{Logger: config.Logger}),
+		metrics: newMetrics(config.Metrics), failureLog: rate.Sometimes{Interval: time.Second}, stop: stop,
+	}
+	defer g.receiver.Close()
+	err := g.serve(ctx)
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
+		return cause
+	}
+	return err
+}
+
+// serve opens the publisher last, so that a gateway that cannot start takes over no stream.
+func (g *gateway) serve(ctx context.Context) (err error) {
+	var options []nats.Option
+	if g.NATS.URL == "" {
+		var stopServer func()
+		if options, stopServer, err = g.startServer(ctx); err != nil {
+			return err
+		}
+		defer stopServer()
+	}
+	connection, err := g.connectNATS(options...)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+
+	var frontEnds []func()
+	if len(g.Watchlist.Sources) > 0 {
+		forward, err := g.openOutput(ctx, connection)
+		if err != nil {
+			return err
+		}
+		frontEnds = append(frontEnds, forward)
+	}
+	// The publisher outlasts the front ends.
+	drainContext, endDrain := context.WithCancel(context.WithoutCancel(ctx))
+	defer endDrain()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, endDrain) })()
+	if g.Publisher != nil {
+		forward, err := g.openInput(ctx, drainContext, connection)
+		if err != nil {
+			return err
+		}
+		frontEnds = append(frontEnds, forward)
+		if err := g.openSender(ctx); err != nil {
+			return err
+		}
+		go g.stopOnError(func() error { return g.sender.runFlushes(drainContext) })
+	}
+	var tasks sync.WaitGroup
+	for _, run := range frontEnds {
+		tasks.Go(run)
+	}
+	tasks.Go(func() { g.stopOnError(func() error { return g.serveHTTP(ctx) }) })
+	g.OnReady()
+	tasks.Wait()
+	if endDrain(); g.sender != nil {
+		_ = connection.FlushTimeout(shutdownTimeout) // A lost acknowledgement causes only a duplicate.
+		return g.sender.publisher.Close()
+	}
+	return nil
+}
+
+func (g *gateway) stopOnError(run func() error) {
+	if err := run(); err != nil {
+		g.stop(err)
+	}
+}
+
+func (g *gateway) openSender(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+	defer cancel()
+	config := *g.Publisher
+	config.StateDirectory, config.Logger = filepath.Join(g.DataDirectory, "publisher"), g.Logger
+	opened, err := publisher.Open(ctx, config)
+	g.sender = newSender(opened, g.stop)
+	return err
+}
+
+func (g *gateway) openInput(ctx, drainContext context.Context, connection *nats.Conn) (forward func(), err error) {
+	input := &natsInput{gateway: g, connection: connection}
+	if input.router, err = newInputRouter(g.NATS.Prefix, g.NATS.Routes); err != nil {
+		return nil, err
+	}
+	if g.NATS.SourceStream != "" {
+		return func() {
+			g.repeatSession(ctx, "the JetStream source", func(ctx context.Context) error { return input.forwardDurable(drainContext, ctx) })
+		}, nil
+	}
+	messages, err := input.subscribeCore()
+	return func() { g.stopOnError(func() error { return input.forwardCore(drainContext, ctx, messages) }) }, err
+}
+
+func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forward func(), err error) {
+	output := &natsOutput{gateway: g, connection: connection}
+	if output.file, err = openCursorFile(filepath.Join(g.DataDirectory, "cursors.json")); err == nil && g.NATS.ReplayRetention > 0 {
+		err = output.createReplayStream(ctx)
+	}
+	return func() { g.repeatSession(ctx, "the NATS output", output.runSession) }, err
+}
+
+func (g *gateway) newWatch(list Watchlist, resumeCursors cursors) watch {
+	listSources := func(ctx context.Context) ([]subscriber.Source, error) {
+		ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+		defer cancel()
+		return list.listSources(ctx)
+	}
+	return watch{client: g.receiver, request: g.Request, listSources: listSources, resumeCursors: resumeCursors, timeout: g.Timeout, logger: g.Logger}
+}

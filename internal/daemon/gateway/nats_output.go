@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// checkpointInterval bounds the messages that are repeated after a crash.
+	checkpointInterval = time.Second
+	// maxUnstoredMessages may wait for JetStream. It is below the length of the queue at which the server drops messages.
+	maxUnstoredMessages = 4096
+
+	sequenceHeader = "Streamjury-Sequence"
+	previousHeader = "Streamjury-Previous-Sequence"
+)
+
+// natsOutput publishes the events of the whole watchlist to NATS.
+type natsOutput struct {
+	*gateway
+	connection *nats.Conn
+	file       *cursorFile
+}
+
+// checkpoint is a set of cursors that may be saved once the server has what precedes them.
+type checkpoint struct {
+	cursors cursors
+	// acknowledgements are JetStream's answers to the messages since the previous checkpoint.
+	acknowledgements []jetstream.PubAckFuture
+}
+
+// outputSession is the output between two interruptions.
+type outputSession struct {
+	*natsOutput
+	// replay is nil unless JetStream stores the output.
+	replay         jetstream.JetStream
+	streamPrefixes map[string]string
+	reconnectCount uint64
+	progress       checkpoint
+}
+
+func (n *natsOutput) createReplayStream(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
+	defer cancel()
+	client, err := jetstream.New(n.connection)
+	if err == nil {
+		_, err = client.CreateOrUpdateStream(ctx, jetstream.StreamConfig{
+			Name: n.NATS.getJetStreamName(), Subjects: []string{n.NATS.Prefix + ".out.>"}, MaxAge: n.NATS.ReplayRetention,
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("create JetStream stream %q: %w", n.NATS.getJetStreamName(), err)
+	}
+	return nil
+}
+
+// runSession forwards events from the saved cursors on, until ctx ends or one may be lost.
+func (n *natsOutput) runSession(ctx context.Context) (err error) {
+	session := &outputSession{natsOutput: n, streamPrefixes: map[string]string{}, reconnectCount: n.connection.Stats().Reconnects}
+	if !n.connection.IsConnected() {
+		return errReconnected
+	}
+	// An error ends deliveryContext, after which no cursor is saved. A shutdown ends only ctx.
+	deliveryContext, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer fail(nil)
+	if n.NATS.ReplayRetention > 0 {
+		session.replay, err = jetstream.New(n.connection, jetstream.WithPublishAsyncMaxPending(maxUnstoredMessages), jetstream.WithPublishAsyncTimeout(n.Timeout),
+			jetstream.WithPublishAsyncErrHandler(func(_ jetstream.JetStream, _ *nats.Msg, err error) { fail(err) }))
+		if err != nil {
+			return err
+		}
+		defer session.replay.CleanupPublisher()
+	}
+	session.progress.cursors = cursors{}
+	maps.Copy(session.progress.cursors, n.file.cursors)
+	events, stop := n.newWatch(n.Watchlist, maps.Clone(n.file.cursors)).start(deliveryContext)
+	defer stop()
+
+	checkpoints := make(chan checkpoint)
+	var saver errgroup.Group
+	saver.Go(func() error {
+		for next := range checkpoints {
+			if err := session.saveCheckpoint(deliveryContext, next); err != nil {
+				fail(err)
+			}
+		}
+		return context.Cause(deliveryContext)
+	})
+	if err := session.forwardEvents(ctx, deliveryContext, events, checkpoints); err != nil {
+		fail(err)
+	}
+	checkpoints <- session.progress
+	close(checkpoints)
+	return saver.Wait()
+}
+
+func (s *outputSession) forwardEvents(ctx, deliveryContext context.Context, events <-chan event, checkpoints chan<- checkpoint) error {
+	ticker := time.NewTicker(checkpointInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case next := <-events:
+			if err := s.publishEvent(&next); err != nil {
+				return err
+			}
+		case <-ticker.C:
+			select {
+			case checkpoints <- checkpoint{maps.Clone(s.progress.cursors), s.progress.acknowledgements}:
+				s.progress.acknowledgements = nil
+			default:
+			}
+		case <-deliveryContext.Done():
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *outputSession) publishEvent(next *event) (err error) {
+	streamPrefix, isKnown := s.streamPrefixes[next.streamName]
+	if !isKnown {
+		streamPrefix = s.NATS.Prefix + ".out." + encodeStreamName(next.streamName)
+		s.streamPrefixes[next.streamName] = streamPrefix
+	}
+	message := &nats.Msg{Subject: formatEventSubject(streamPrefix, next)}
+	switch next.kind {
+	case eventSubscribed:
+		s.Logger.Debug("subscribed", "stream", next.streamName)
+		s.metrics.subscriptions.Inc()
+		s.progress.cursors[next.streamName] = next.getCursor()
+		return nil
+	case eventMessage:
+		sequence := strconv.FormatUint(uint64(next.message.Sequence), 10)
+		message.Data = next.message.Payload
+		message.Header = nats.Header{sequenceHeader: {sequence}, previousHeader: {strconv.FormatUint(uint64(next.previous), 10)}}
+		if s.replay != nil {
+			message.Header[nats.MsgIdHdr] = []string{streamPrefix + ":" + sequence}
+		}
+	default:
+		message.Data = next.encodeJSON()
+	}
+	// After a reconnection this message could overtake those that were lost with the connection.
+	if s.connection.Stats().Reconnects != s.reconnectCount {
+		return errReconnected
+	}
+	if s.replay == nil {
+		err = s.connection.PublishMsg(message)
+	} else {
+		var future jetstream.PubAckFuture
+		future, err = s.replay.PublishMsgAsync(message, jetstream.WithStallWait(s.Timeout), jetstream.WithRetryAttempts(0))
+		s.progress.acknowledgements = append(s.progress.acknowledgements, future)
+	}
+	s.progress.cursors[next.streamName] = next.getCursor()
+	s.metrics.forwardedEvents.WithLabelValues(string(next.kind)).Inc()
+	return err
+}
+
+func (s *outputSession) saveCheckpoint(ctx context.Context, next checkpoint) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err := s.connection.FlushTimeout(s.Timeout); err != nil {
+		return err
+	}
+	for _, future := range next.acknowledgements {
+		select {
+		case <-future.Ok():
+		case err := <-future.Err():
+			return err
+		}
+	}
+	if s.connection.Stats().Reconnects != s.reconnectCount {
+		return errReconnected
+	}
+	if err := s.connection.LastError(); errors.Is(err, nats.ErrPermissionViolation) {
+		s.stop(err)
+		return err
+	}
+	if maps.Equal(next.cursors, s.file.cursors) {
+		return nil
+	}
+	return s.file.save(next.cursors)
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	maxNATSConnections = 4096
+	// maxNATSPendingBytes may wait for one client before it is disconnected.
+	maxNATSPendingBytes = 32 << 20
+	// maxNATSPayloadSize is far above a stream's limit, so that a large message gets an error and its sender stays connected.
+	maxNATSPayloadSize = 1 << 20
+)
+
+// serverLogger passes on the embedded server's log. A fatal error, such as a port in use, stops the gateway.
+type serverLogger struct {
+	logger *slog.Logger
+	stop   context.CancelCauseFunc
+}
+
+func (l serverLogger) Tracef(string, ...any) {}
+func (l serverLogger) Debugf(string, ...any) {}
+
+// Noticef keeps the notice of a slow client, which is the server's only record of disconnecting it.
+func (l serverLogger) Noticef(format string, values ...any) {
+	if text := fmt.Sprintf(format, values...); strings.Contains(text, "Slow Consumer") {
+		l.logger.Warn(text)
+	} else {
+		l.logger.Debug(text)
+	}
+}
+func (l serverLogger) Warnf(format string, values ...any) {
+	l.logger.Warn(fmt.Sprintf(format, values...))
+}
+func (l serverLogger) Errorf(format string, values ...any) {
+	l.logger.Error(fmt.Sprintf(format, values...))
+}
+func (l serverLogger) Fatalf(format string, values ...any) {
+	l.stop(fmt.Errorf("NATS server: %s", fmt.Sprintf(format, values...)))
+}
+
+// clientAuthenticator lets only the gateway's own connection publish verified messages.
+type clientAuthenticator struct {
+	access Access
+	// ownToken is random.
+	ownToken     string
+	outputFilter string
+}
+
+// Check implements server.Authentication. MQTT clients send the secret as their password.
+func (a clientAuthenticator) Check(client server.ClientAuthentication) bool {
+	options := client.GetOpts()
+	if subtle.ConstantTimeCompare([]byte(options.Token), []byte(a.ownToken)) == 1 {
+		client.RegisterUser(&server.User{})
+		return true
+	}
+	client.RegisterUser(&server.User{Permissions: &server.Permissions{Publish: &server.SubjectPermission{Deny: []string{a.outputFilter}}}})
+	return a.access.acceptsSecret(cmp.Or(options.Token, options.Password))
+}
+
+// splitAddress returns the port 0, which disables a listener, for an empty address.
+func splitAddress(address string) (host string, port int, err error) {
+	if address == "" {
+		return "", 0, nil
+	}
+	host, digits, err := net.SplitHostPort(address)
+	if port, _ = strconv.Atoi(digits); err != nil || port < 1 {
+		return "", 0, fmt.Errorf("address %q is not HOST:PORT with a positive port", address)
+	}
+	return host, port, nil
+}
+
+func (g *gateway) newServerOptions(ownToken string) (*server.Options, error) {
+	options := &server.Options{
+		ServerName: "streamjury-gateway", NoSigs: true, TLSConfig: g.Access.TLS,
+		MaxConn: maxNATSConnections, MaxPending: maxNATSPendingBytes, MaxPayload: maxNATSPayloadSize,
+		WriteDeadline: slowClientTimeout, NoFastProducerStall: true,
+		JetStream: true, StoreDir: filepath.Join(g.DataDirectory, "nats"),
+		CustomClientAuthentication: clientAuthenticator{g.Access, ownToken, g.NATS.Prefix + ".out.>"},
+		MQTT:                       server.MQTTOpts{TLSConfig: g.Access.TLS},
+		// Without a list the server would accept every web page.
+		Websocket: server.WebsocketOpts{
+			TLSConfig: g.Access.TLS, NoTLS: g.Access.TLS == nil, AllowedOrigins: append([]string{"https://none.invalid"}, g.Access.AllowedOrigins...),
+		},
+	}
+	var natsErr, mqttErr, webSocketErr error
+	options.Host, options.Port, natsErr = splitAddress(g.NATS.ListenAddress)
+	options.MQTT.Host, options.MQTT.Port, mqttErr = splitAddress(g.NATS.MQTTListenAddress)
+	options.Websocket.Host, options.Websocket.Port, webSocketErr = splitAddress(g.NATS.WebSocketListenAddress)
+	return options, errors.Join(natsErr, mqttErr, webSocketErr)
+}
+
+// startServer returns the option with which the gateway connects to its embedded server.
+func (g *gateway) startServer(ctx context.Context) (options []nats.Option, stop func(), err error) {
+	ownToken := rand.Text()
+	serverOptions, err := g.newServerOptions(ownToken)
+	if err != nil {
+		return nil, nil, err
+	}
+	embedded, err := server.NewServer(serverOptions)
+	if err != nil {
+		return nil, nil, fmt.Errorf("NATS server: %w", err)
+	}
+	embedded.SetLogger(serverLogger{g.Logger.With("component", "nats-server"), g.stop}, false, false)
+	stop = func() { embedded.Shutdown(); embedded.WaitForShutdown() }
+	embedded.Start()
+	for ctx.Err() == nil && !embedded.ReadyForConnections(100*time.Millisecond) {
+	}
+	if ctx.Err() != nil {
+		stop()
+		return nil, nil, context.Cause(ctx)
+	}
+	return []nats.Option{nats.InProcessServer(embedded), nats.Token(ownToken)}, stop, nil
+}

@@ -1,0 +1,46 @@
+# A gateway for programs in any language
+
+## Problem
+
+Only Go could use many streams. From Python a watchlist of 100 streams took 100 processes and 796 MiB, the pipe carried no binary
+payload and no confirmation, and one bad line ended the feed.
+
+## Model
+
+`streamjury gateway` is one `publisher.Publisher` and one `subscriber.Client` behind two front ends, NATS and HTTP. It stores no message.
+
+1. **Subjects.** A stream's name becomes tokens at each `/`, with `%XX` for what NATS or MQTT reserves and for a leading `_`. The token `_`
+   ends the name: `streamjury.out.scores.42._.goal.home`. Events other than messages are `….42._gap` and `….42._error`, so
+   `streamjury.out.scores.>` has them in order. Clients publish to `streamjury.in.…`, or keep their subjects, given a route such as
+   `md.eq.*=eq/{1}`. Routes that overlap each other or the prefix are refused, so nothing loops or is published twice.
+2. **Confirmation** is a group commit: one `Flush` at a time answers every message accepted before it began. A POST, a NATS request and
+   the acknowledgement of a JetStream message wait for it. When `Flush` fails for good, or another publisher takes over, the gateway exits with 1.
+   It never takes a stream back by itself.
+3. **A durable source** is a JetStream consumer. Each session resets it to its acknowledgement floor, and ends at any discontinuity, so
+   redeliveries never follow newer messages.
+4. **Bad messages** (subject, size, unknown stream) get an error: the HTTP status, the NATS reply, and an event on `streamjury.errors`. The feed continues.
+5. **A watch** follows the streams that one function lists, every 10 s, and resumes each after its cursor. Without a cursor, a stream starts live
+   in a new watch, and otherwise with all that relays retain. The library reports every gap.
+6. **NATS output** is one watch. Its cursors are saved each second, once the server has received the messages, or JetStream has stored them if replay
+   is on. A broken connection restarts it from them. Each message names its predecessor, so a client that was disconnected can tell.
+7. **Each GET is its own watch,** and its cursor is the stream's sequence number, so it survives the gateway. A client that does not empty its queue in 10 s is disconnected.
+   The embedded server disconnects slow NATS clients, and never stalls a producer for them.
+8. **Duplicates.** Inbound: a sender's retry after no confirmation, and a durable source's unacknowledged messages after a crash; these get new sequence numbers.
+   Outbound on NATS: about a second after a crash, with the same sequence numbers, which JetStream removes by message ID. Outbound on HTTP: none.
+9. **Access.** Without an access token every listener must be on loopback, and requests from web pages (`Origin`, or a foreign `Host`) are refused unless
+   their origin is listed. Clients of the embedded server cannot publish to `streamjury.out.>`.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The name as one token | No wildcard for `scores/*`, and MQTT drops a `/` inside a token. |
+| No token between name and subject | `eq/AAPL` without a subject would equal `eq` with the subject `AAPL`. |
+| One `Publisher` for each stream | It would confirm streams independently, but costs a ledger watch and a connection to each relay for every stream. |
+| HTTP clients share a log in memory | Fewer tickets, but its cursors die with the process, so each restart is a gap. NATS already is the shared path. |
+| Let JetStream redeliver by its timer | After a crash, new messages overtake the unacknowledged ones. |
+
+## Known costs
+
+- `Flush` covers every stream, so a stream without a majority of relays delays the confirmations of the others, and its backpressure holds up the NATS input.
+- A wildcard in the watchlist needs the ledger, until issuers can list streams.
