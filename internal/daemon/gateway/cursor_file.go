@@ -31,12 +31,12 @@ func openCursorFile(path string) (*cursorFile, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	content := cursorFileContent{Cursors: cursors{}}
+	var content cursorFileContent
 	if err := json.Unmarshal(encoded, &content); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if content.FormatVersion != cursorFormatVersion {
-		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, content.FormatVersion, cursorFormatVersion)
+	if content.FormatVersion != cursorFormatVersion || content.Cursors == nil {
+		return nil, fmt.Errorf("%s: format_version is %d, expected %d and an object of cursors", path, content.FormatVersion, cursorFormatVersion)
 	}
 	return &cursorFile{path, content.Cursors}, nil
 }

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"time"
 	"unicode/utf8"
 
+	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -54,6 +56,14 @@ type document struct {
 	// NATSSubject and JetStreamSequence identify a message that was not published.
 	NATSSubject       string `json:"nats_subject,omitempty"`
 	JetStreamSequence uint64 `json:"jetstream_sequence,omitempty,string"`
+}
+
+// newResult describes an attempt to publish. IsUncertain tells whether subscribers may receive a message that failed.
+func newResult(streamName string, sequence publisher.Sequence, err error) document {
+	if err != nil {
+		return document{Stream: streamName, Error: err.Error(), IsUncertain: new(errors.Is(err, publisher.ErrUnconfirmed))}
+	}
+	return document{Stream: streamName, Sequence: sequence}
 }
 
 func (d document) encodeJSON() []byte {

@@ -122,13 +122,16 @@ func (g *gateway) serve(ctx context.Context) (err error) {
 		if err := g.openSender(ctx); err != nil {
 			return err
 		}
-		go g.stopOnError(func() error { return g.sender.runFlushes(drainContext) })
 	}
 	var tasks sync.WaitGroup
 	for _, run := range frontEnds {
 		tasks.Go(run)
 	}
-	tasks.Go(func() { g.stopOnError(func() error { return g.serveHTTP(ctx) }) })
+	tasks.Go(func() {
+		if err := g.serveHTTP(ctx); err != nil {
+			g.stop(err)
+		}
+	})
 	g.OnReady()
 	tasks.Wait()
 	if endDrain(); g.sender != nil {
@@ -138,19 +141,13 @@ func (g *gateway) serve(ctx context.Context) (err error) {
 	return nil
 }
 
-func (g *gateway) stopOnError(run func() error) {
-	if err := run(); err != nil {
-		g.stop(err)
-	}
-}
-
 func (g *gateway) openSender(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
 	defer cancel()
 	config := *g.Publisher
 	config.StateDirectory, config.Logger = filepath.Join(g.DataDirectory, "publisher"), g.Logger
 	opened, err := publisher.Open(ctx, config)
-	g.sender = newSender(opened, g.stop)
+	g.sender = &sender{config: config, publisher: opened}
 	return err
 }
 
@@ -165,7 +162,7 @@ func (g *gateway) openInput(ctx, drainContext context.Context, connection *nats.
 		}, nil
 	}
 	messages, err := input.subscribeCore()
-	return func() { g.stopOnError(func() error { return input.forwardCore(drainContext, ctx, messages) }) }, err
+	return func() { input.forwardCore(drainContext, ctx, messages) }, err
 }
 
 func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forward func(), err error) {

@@ -42,7 +42,10 @@ func (g *gateway) serveHTTP(ctx context.Context) error {
 		AllowOriginFunc: func(origin string) bool { return slices.Contains(g.Access.AllowedOrigins, origin) },
 		AllowedHeaders:  []string{"Authorization", "Content-Type", "Last-Event-ID"},
 	})
+	var protocols http.Protocols
+	protocols.SetHTTP1(true) // With one request on a connection, maxHTTPConnections bounds the requests.
 	server := &http.Server{
+		Protocols: &protocols, MaxHeaderBytes: 256 << 10,
 		Handler: crossOrigin.Handler(g.Access.guardHandler(mux)), TLSConfig: g.Access.TLS.Clone(),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadTimeout: httpReadTimeout, WriteTimeout: httpReadTimeout + g.Timeout + slowClientTimeout,
@@ -79,6 +82,8 @@ func getPublishStatus(err error) int {
 	switch {
 	case errors.Is(err, publisher.ErrUnconfirmed):
 		return http.StatusGatewayTimeout
+	case errors.Is(err, publisher.ErrSuperseded):
+		return http.StatusConflict
 	case errors.Is(err, publisher.ErrUnknownStream):
 		return http.StatusNotFound
 	case errors.Is(err, publisher.ErrPayloadTooLarge):
@@ -114,10 +119,10 @@ func (g *gateway) handlePublish(writer http.ResponseWriter, request *http.Reques
 	}
 	if err != nil {
 		g.metrics.failedMessages.Inc()
-		writeDocument(writer, getPublishStatus(err), document{Stream: name, Error: err.Error()})
+		writeDocument(writer, getPublishStatus(err), newResult(name, 0, err))
 		return
 	}
-	writeDocument(writer, http.StatusOK, document{Stream: name, Sequence: accepted.sequence})
+	writeDocument(writer, http.StatusOK, newResult(name, accepted.sequence, nil))
 }
 
 // parseCursors returns nil for a request that does not resume. A value is SEQUENCE or, for a wildcard, NAME:SEQUENCE.
@@ -201,8 +206,7 @@ func writeEvents(ctx context.Context, writer http.ResponseWriter, events <-chan 
 	defer ticker.Stop()
 	err := controller.SetReadDeadline(time.Time{})
 	for err == nil {
-		// HTTP/2 resets a stream at its deadline, even if no write is under way.
-		if err := cmp.Or(output.Flush(), controller.Flush(), controller.SetWriteDeadline(time.Time{})); err != nil {
+		if err := cmp.Or(output.Flush(), controller.Flush()); err != nil {
 			return err
 		}
 		select {

@@ -65,7 +65,7 @@ func (g *gateway) repeatSession(ctx context.Context, name string, runSession fun
 }
 
 // watchConnection returns a context that ends when connection is interrupted, which can lose messages in either direction.
-func watchConnection(ctx context.Context, connection *nats.Conn) (context.Context, context.CancelFunc) {
+func watchConnection(ctx context.Context, connection *nats.Conn) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	changes := connection.StatusChanged(nats.RECONNECTING, nats.CONNECTED)
 	go func() {
@@ -76,7 +76,7 @@ func watchConnection(ctx context.Context, connection *nats.Conn) (context.Contex
 		case <-ctx.Done():
 		}
 	}()
-	return ctx, func() { cancel(nil) }
+	return ctx, cancel
 }
 
 var errReconnected = errors.New("the connection to the NATS server was interrupted")

@@ -43,6 +43,8 @@ type outputSession struct {
 	// replay is nil unless JetStream stores the output.
 	replay         jetstream.JetStream
 	streamPrefixes map[string]string
+	// hasGap marks the streams with a gap since their last message.
+	hasGap         map[string]bool
 	reconnectCount uint64
 	progress       checkpoint
 }
@@ -64,7 +66,7 @@ func (n *natsOutput) createReplayStream(ctx context.Context) error {
 
 // runSession forwards events from the saved cursors on, until ctx ends or one may be lost.
 func (n *natsOutput) runSession(ctx context.Context) (err error) {
-	session := &outputSession{natsOutput: n, streamPrefixes: map[string]string{}, reconnectCount: n.connection.Stats().Reconnects}
+	session := &outputSession{natsOutput: n, streamPrefixes: map[string]string{}, hasGap: map[string]bool{}, reconnectCount: n.connection.Stats().Reconnects}
 	if !n.connection.IsConnected() {
 		return errReconnected
 	}
@@ -79,9 +81,14 @@ func (n *natsOutput) runSession(ctx context.Context) (err error) {
 		}
 		defer session.replay.CleanupPublisher()
 	}
-	session.progress.cursors = cursors{}
-	maps.Copy(session.progress.cursors, n.file.cursors)
-	events, stop := n.newWatch(n.Watchlist, maps.Clone(n.file.cursors)).start(deliveryContext)
+	resumeCursors := n.file.cursors
+	if resumeCursors == nil { // Only one session may start live, even if it ends before its first checkpoint.
+		if err := n.file.save(cursors{}); err != nil {
+			return err
+		}
+	}
+	session.progress.cursors = maps.Clone(n.file.cursors)
+	events, stop := n.newWatch(n.Watchlist, resumeCursors).start(deliveryContext)
 	defer stop()
 
 	checkpoints := make(chan checkpoint)
@@ -140,11 +147,19 @@ func (s *outputSession) publishEvent(next *event) (err error) {
 		return nil
 	case eventMessage:
 		sequence := strconv.FormatUint(uint64(next.message.Sequence), 10)
+		// A client that misses the event of a gap still sees that it lacks the predecessor.
+		if s.hasGap[next.streamName] {
+			delete(s.hasGap, next.streamName)
+			next.previous = 0
+		}
 		message.Data = next.message.Payload
 		message.Header = nats.Header{sequenceHeader: {sequence}, previousHeader: {strconv.FormatUint(uint64(next.previous), 10)}}
 		if s.replay != nil {
 			message.Header[nats.MsgIdHdr] = []string{streamPrefix + ":" + sequence}
 		}
+	case eventGap:
+		s.hasGap[next.streamName] = true
+		fallthrough
 	default:
 		message.Data = next.encodeJSON()
 	}

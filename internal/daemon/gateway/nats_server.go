@@ -90,6 +90,7 @@ func (g *gateway) newServerOptions(ownToken string) (*server.Options, error) {
 		MaxConn: maxNATSConnections, MaxPending: maxNATSPendingBytes, MaxPayload: maxNATSPayloadSize,
 		WriteDeadline: slowClientTimeout, NoFastProducerStall: true,
 		JetStream: true, StoreDir: filepath.Join(g.DataDirectory, "nats"),
+		SyncAlways:                 g.NATS.SourceStream != "", // A source has the only copy of what it has acknowledged.
 		CustomClientAuthentication: clientAuthenticator{g.Access, ownToken, g.NATS.Prefix + ".out.>"},
 		MQTT:                       server.MQTTOpts{TLSConfig: g.Access.TLS},
 		// Without a list the server would accept every web page.

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/subscriber"
+)
+
+func FuzzSubjectsRoundTrip(f *testing.F) {
+	for _, name := range []string{"quotes", "eq/BRK.B", "_/_gap/a_", "/a//b/", "% %41*>+#", "börse"} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		_, _, _ = parseInputSubject(name)
+		if protocol.ValidateName(name) != nil {
+			return
+		}
+		for _, subject := range []string{"", "_.a._"} {
+			encoded := formatEventSubject(encodeStreamName(name), &event{kind: eventMessage, message: subscriber.Message{Subject: subject}})
+			require.True(t, server.IsValidPublishSubject(encoded), encoded)
+			require.False(t, strings.ContainsAny(encoded, "/+#"), encoded)
+			parsedName, parsedSubject, err := parseInputSubject(encoded)
+			require.NoError(t, err)
+			require.Equal(t, []string{name, subject}, []string{parsedName, parsedSubject})
+		}
+	})
+}
+
+func TestRoutes(t *testing.T) {
+	parseRoutes := func(texts ...string) (inputRouter, error) {
+		var routes []Route
+		for _, text := range texts {
+			route, err := ParseRoute(text)
+			if err != nil {
+				return inputRouter{}, err
+			}
+			routes = append(routes, route)
+		}
+		return newInputRouter("streamjury", routes)
+	}
+	router, err := parseRoutes("md.*.*={2}/{1}", "news.>=news")
+	require.NoError(t, err)
+	for natsSubject, expectedName := range map[string]string{"md.eq.{1}": "{1}/eq", "news.a.b": "news"} {
+		name, subject, err := router.resolveSubject(natsSubject)
+		require.NoError(t, err)
+		require.Equal(t, []string{expectedName, natsSubject}, []string{name, subject})
+	}
+	for expected, texts := range map[string][]string{
+		"FILTER=STREAM": {"md.>"}, "placeholder": {"md.*={2}"}, `overlaps "streamjury.>"`: {">=all"}, `overlaps "md.>"`: {"md.>=a", "md.eq=b"},
+	} {
+		_, err := parseRoutes(texts...)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestWatchlistSelection(t *testing.T) {
+	list := Watchlist{Sources: []subscriber.Source{{StreamName: "quotes"}, {StreamName: "scores/*"}}}
+	require.NoError(t, list.Validate())
+	for pattern, expected := range map[string][]string{
+		"*": {"quotes", "scores/*"}, "scores/1": {"scores/1"}, "scores/a*": {"scores/a*"}, "q*": {"quotes"}, "quote": nil,
+	} {
+		var names []string
+		for _, source := range list.selectStreams(pattern).Sources {
+			names = append(names, source.StreamName)
+		}
+		require.Equal(t, expected, names, pattern)
+	}
+	list.Sources = append(list.Sources, subscriber.Source{StreamName: "scores/1"})
+	require.ErrorContains(t, list.Validate(), "overlap")
+}
+
+func TestCursorsOfRequest(t *testing.T) {
+	parsed, err := parseCursors("a*", []string{"a:b:18446744073709551615", "a:2"})
+	require.NoError(t, err)
+	require.Equal(t, cursors{"a:b": 1<<64 - 1, "a": 2}, parsed)
+	for _, value := range []string{"5", "b:5", "a:", "a:-1"} {
+		_, err := parseCursors("a*", []string{value})
+		require.Error(t, err, value)
+	}
+}
+
+func TestCursorFileFormat(t *testing.T) {
+	const released = `{"format_version":1,"cursors":{"quotes":1932251587340238849}}`
+	path := filepath.Join(t.TempDir(), "cursors.json")
+	require.NoError(t, os.WriteFile(path, []byte(released), 0o600))
+	file, err := openCursorFile(path)
+	require.NoError(t, err)
+	require.Equal(t, cursors{"quotes": 1932251587340238849}, file.cursors)
+	require.NoError(t, file.save(file.cursors))
+	saved, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, released, string(saved))
+	for _, content := range []string{"", `{"format_version":2,"cursors":{}}`, `{"format_version":1}`} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := openCursorFile(path)
+		require.ErrorContains(t, err, path)
+	}
+}
+
+func TestFullStreamRefusesInputAndDelaysNoOther(t *testing.T) {
+	queues, unblock, isPublished := newInputQueues(), make(chan struct{}), make(chan struct{})
+	var order []int
+	for index := 0; ; index++ {
+		err := queues.tryPush(input{
+			streamName: "blocked", size: 1 << 20,
+			publish: func() (receipt, error) { <-unblock; return receipt{}, nil },
+			confirm: func(receipt) { order = append(order, index) },
+		})
+		if err != nil {
+			require.Equal(t, maxStreamInputBytes>>20, index)
+			break
+		}
+	}
+	require.NoError(t, queues.tryPush(input{streamName: "other", publish: func() (receipt, error) { close(isPublished); return receipt{}, nil }}))
+	<-isPublished
+	close(unblock)
+	queues.workers.Wait()
+	require.Len(t, order, maxStreamInputBytes>>20)
+	require.IsIncreasing(t, order)
+	require.Empty(t, queues.streams)
+	require.Zero(t, queues.size)
+}
+
+func TestPublicAddressNeedsSecretAndTLS(t *testing.T) {
+	require.NoError(t, Access{}.CheckAddress("[::1]:1"))
+	require.ErrorContains(t, Access{TLS: new(tls.Config), AllowsPlaintext: true}.CheckAddress(":1"), "gateway_secret")
+	require.ErrorContains(t, Access{Secret: "secret"}.CheckAddress(":1"), "gateway_tls_certificate")
+	require.NoError(t, Access{Secret: "secret", TLS: new(tls.Config)}.CheckAddress(":1"))
+}
+
+func TestWebPagesAreRefused(t *testing.T) {
+	handler := Access{AllowedOrigins: []string{"https://listed.example"}}.guardHandler(http.NotFoundHandler())
+	for _, test := range []struct {
+		host, origin   string
+		expectedStatus int
+	}{
+		{"localhost:1", "", http.StatusNotFound}, {"[::1]:1", "https://listed.example", http.StatusNotFound},
+		{"localhost:1", "https://other.example", http.StatusForbidden}, {"rebound.example:1", "", http.StatusForbidden},
+	} {
+		request, response := httptest.NewRequest(http.MethodPost, "http://"+test.host, nil), httptest.NewRecorder()
+		request.Header.Set("Origin", test.origin)
+		handler.ServeHTTP(response, request)
+		require.Equal(t, test.expectedStatus, response.Code, test)
+	}
+}
