@@ -1,6 +1,6 @@
 export CGO_ENABLED ?= 0
 
-.PHONY: build dist demo test test-browser fuzz lint generate bench-peers bench-failover \
+.PHONY: build dist demo test test-browser test-clients fuzz lint generate bench-peers bench-failover \
 	ledger-seeds ledger-mutations trials scenarios known-bugs robustness robustness-mutations
 
 build:
@@ -47,6 +47,11 @@ test-browser:
 	cd web/subscriber && npm ci && npm run build && VECTOR_DIRECTORY=build/vectors npm test
 	cd web/subscriber && npx tsc -p ../../internal/cli/dashboard
 	go test -tags browser -count 1 -run Browser ./internal/cli/dashboard ./test/datapath
+
+# Needs npm, curl and mosquitto-clients.
+test-clients:
+	cd test/gateway/clients && npm ci
+	go test -count 1 ./test/gateway -run OtherClients -other-clients
 
 # A count, because a run that ends by time can fail with "context deadline exceeded" and no failing input.
 FUZZ_TIME ?= 2000x

@@ -24,6 +24,7 @@ is the design on paper that preceded the code.
 | | [recovery-congestion](recovery-congestion.md) | Recovery must not cause the overload that it reacts to |
 | | [loss-attribution](loss-attribution.md) | Which losses a subscriber charges to its primary |
 | | [publisher-backpressure](publisher-backpressure.md) | Batches, confirmation by a majority, and bounded buffers |
+| | [gateway](gateway.md) | NATS, MQTT and HTTP in front of the client libraries, with failures confined to a stream |
 | | [payload-keys](payload-keys.md) | A secret from the publisher key and the service key |
 | | [tickets-version-2](tickets-version-2.md) | Tickets that show nothing about their holder; limits, keys and withholding |
 | | [limited-tickets](limited-tickets.md) | A batch limit in every first ticket bounds what an audit ticket costs |

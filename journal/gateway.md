@@ -13,20 +13,19 @@ payload and no confirmation, and one bad line ended the feed.
    ends the name: `streamjury.out.scores.42._.goal.home`. Events other than messages are `….42._gap` and `….42._error`, so
    `streamjury.out.scores.>` has them in order. Clients publish to `streamjury.in.…`, or keep their subjects, given a route such as
    `md.eq.*=eq/{1}`. Routes that overlap each other or the prefix are refused, so nothing loops or is published twice.
-2. **Confirmation** is a group commit: one `Flush` at a time answers every message accepted before it began. A POST, a NATS request and
-   the acknowledgement of a JetStream message wait for it. When `Flush` fails for good, or another publisher takes over, the gateway exits with 1.
-   It never takes a stream back by itself.
+2. **Each stream confirms, blocks and fails by itself.** Its input has a bounded queue. A POST, a NATS request and the acknowledgement of a
+   JetStream message wait for `WaitForConfirmation`. A gateway never takes a stream back by itself.
 3. **A durable source** is a JetStream consumer. Each session resets it to its acknowledgement floor, and ends at any discontinuity, so
    redeliveries never follow newer messages.
 4. **Bad messages** (subject, size, unknown stream) get an error: the HTTP status, the NATS reply, and an event on `streamjury.errors`. The feed continues.
-5. **A watch** follows the streams that one function lists, every 10 s, and resumes each after its cursor. Without a cursor, a stream starts live
+5. **A watch** follows the streams that one function lists, every 5 s, and resumes each after its cursor. Without a cursor, a stream starts live
    in a new watch, and otherwise with all that relays retain. The library reports every gap.
 6. **NATS output** is one watch. Its cursors are saved each second, once the server has received the messages, or JetStream has stored them if replay
    is on. A broken connection restarts it from them. Each message names its predecessor, so a client that was disconnected can tell.
 7. **Each GET is its own watch,** and its cursor is the stream's sequence number, so it survives the gateway. A client that does not empty its queue in 10 s is disconnected.
    The embedded server disconnects slow NATS clients, and never stalls a producer for them.
 8. **Duplicates.** Inbound: a sender's retry after no confirmation, and a durable source's unacknowledged messages after a crash; these get new sequence numbers.
-   Outbound on NATS: about a second after a crash, with the same sequence numbers, which JetStream removes by message ID. Outbound on HTTP: none.
+   Outbound on NATS: about a second after a crash, with the same sequence numbers, which JetStream removes by message ID. Outbound on HTTP: none for one stream.
 9. **Access.** Without an access token every listener must be on loopback, and requests from web pages (`Origin`, or a foreign `Host`) are refused unless
    their origin is listed. Clients of the embedded server cannot publish to `streamjury.out.>`.
 
@@ -36,11 +35,23 @@ payload and no confirmation, and one bad line ended the feed.
 |---|---|
 | The name as one token | No wildcard for `scores/*`, and MQTT drops a `/` inside a token. |
 | No token between name and subject | `eq/AAPL` without a subject would equal `eq` with the subject `AAPL`. |
-| One `Publisher` for each stream | It would confirm streams independently, but costs a ledger watch and a connection to each relay for every stream. |
+| One `Publisher` for each stream | It costs a ledger watch and a connection to each relay for every stream. |
 | HTTP clients share a log in memory | Fewer tickets, but its cursors die with the process, so each restart is a gap. NATS already is the shared path. |
 | Let JetStream redeliver by its timer | After a crash, new messages overtake the unacknowledged ones. |
 
+## What the review changed
+
+| Find | Fix |
+|---|---|
+| The first design confirmed in groups through `Flush`, and exited when it failed. One stream could stall or end 2,000, and two supervised gateways would take streams from each other. | `Publisher.WaitForConfirmation`, and a queue for each stream. Only a durable source still exits, because its consumer could never advance. |
+| "Unknown stream" may mean that the routes lag, so terminating the message would lose it. | The ledger must agree, in a listing that began after JetStream had the message. |
+| Core NATS drops input silently, and can drop a gap event. | Both a drop and a reconnection give an error event. The predecessor header is 0 after a gap. |
+| One event ID cannot resume a wildcard. | Such a reconnection replays what relays retain. |
+
+A first version started live whenever it had no cursor file, so an interruption in its first second skipped messages silently. It now writes the file first.
+
 ## Known costs
 
-- `Flush` covers every stream, so a stream without a majority of relays delays the confirmations of the others, and its backpressure holds up the NATS input.
-- A wildcard in the watchlist needs the ledger, until issuers can list streams.
+- A wildcard in the watchlist needs the ledger, until issuers can list streams. `Watchlist.listStreamNames` is the one function to replace.
+- Replay is pipelined. If JetStream refuses one message and stores the next, the repeated one is stored out of order; the predecessor header shows it.
+- A stream whose first message came while the gateway was down, or a URL that is added later, starts with all that relays retain.

@@ -60,7 +60,7 @@ func (f tokenSecretFlag) loadTokenSecret() ([]byte, error) {
 }
 
 type monitorFlag struct {
-	MonitorAddress string `env:"STREAMJURY_MONITOR_ADDRESS" placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. The default is 127.0.0.1 with port 9401 (ledger), 9402 (relay) or 9403 (sponsor)."`
+	MonitorAddress string `env:"STREAMJURY_MONITOR_ADDRESS" placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. The default is 127.0.0.1 with port 9401 (ledger), 9402 (relay), 9403 (sponsor) or 9404 (gateway)."`
 }
 
 type browserTLSFlags struct {

@@ -1,5 +1,6 @@
 //go:build linux
 
+//nolint:misspell // Mosquitto is a name, and its messages are in British English.
 package gateway_test
 
 import (
@@ -66,7 +67,7 @@ func TestOtherClientsExchangeMessages(t *testing.T) {
 	mosquitto("Subscribed")
 	curl("event: subscribed")
 
-	startClient(t, "mosquitto_pub", "-h", host, "-p", vendorPort, "-t", "streamjury/in/news", "-m", "0")("not authorised") //nolint:misspell // Mosquitto's text.
+	startClient(t, "mosquitto_pub", "-h", host, "-p", vendorPort, "-t", "streamjury/in/news", "-m", "0")("not authorised")
 	result := startClient(t, "curl", "-s", "--noproxy", "*", "--oauth2-bearer", secret, "-d", "1", vendor.httpURL+"news?subject=from.curl")("sequence")
 	first := parseDocument(t, []byte(result)).Sequence
 	startClient(t, "mosquitto_pub", "-h", host, "-p", vendorPort, "-u", "any", "-P", secret, "-t", "streamjury/in/news/_/from/mqtt", "-m", "2")

@@ -50,9 +50,10 @@ func checkConfirmed(confirmed map[uint64]string, events []serverEvent) (inGapCou
 	payloads, last := map[uint64]string{}, uint64(0)
 	var gaps []serverEvent
 	for _, received := range events {
-		if received.kind == "gap" {
+		switch received.kind {
+		case "gap":
 			gaps = append(gaps, received)
-		} else if received.kind == "message" {
+		case "message":
 			if received.Sequence <= last {
 				return 0, fmt.Errorf("sequence %d follows %d", received.Sequence, last)
 			}

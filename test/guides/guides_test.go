@@ -31,7 +31,7 @@ func buildScript(markdown, host string) string {
 		if readyText, commands := block[1], block[2]; readyText == "" {
 			script += commands
 		} else {
-			script += fmt.Sprintf("(%s) > terminal.log 2>&1 &\nuntil grep -qs %q terminal.log; do kill -0 $!; sleep 0.2; done\n", commands, readyText)
+			script += fmt.Sprintf("rm -f terminal.log\n(%s) > terminal.log 2>&1 &\nuntil grep -qs %q terminal.log; do kill -0 $!; sleep 0.2; done\n", commands, readyText)
 		}
 	}
 	return strings.ReplaceAll(script, "127.0.0.1", host)
@@ -75,6 +75,7 @@ func TestGuidesRunAsWritten(t *testing.T) {
 		"sponsor":              {`(?m)^EURUSD 1.08$`, `created_count +2`, `"stream_name":"quotes"`, `status +closing`, `balance +refund +[1-9]`},
 		"operator":             {`(?m)^\d+,1,[1-9]\d*,pay,9$`, `held_pay +pay +[1-9]`, `status +maintenance`, `status +withdrawn`},
 		"subscriber":           {`"payload":"\w{3} \w{3} `},
+		"gateway":              {`"subject":"md.eq.MSFT","payload":"415.10"`},
 		"ledger-administrator": {`(?m)^5000000$`, `verified +true`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,8 +41,9 @@ func TestHistoryChecksShareOnlyTheSchemasWithTheProduct(t *testing.T) {
 
 func TestPublicPackagesLeaveOutHeavyDependencies(t *testing.T) {
 	for path, forbidden := range map[string]*regexp.Regexp{
-		"subscriber": regexp.MustCompile(`ledger/court|internal/ledger/beacon|bls12|pebble`),
-		"verifier":   regexp.MustCompile(`pebble|raft`),
+		"subscriber": regexp.MustCompile(`ledger/court|internal/ledger/beacon|bls12|pebble|nats-io`),
+		"verifier":   regexp.MustCompile(`pebble|raft|nats-io`),
+		"publisher":  regexp.MustCompile(`nats-io`),
 	} {
 		require.NotEmpty(t, findDependencies(t, "cmd/streamjury", forbidden))
 		require.Empty(t, findDependencies(t, path, forbidden), path)

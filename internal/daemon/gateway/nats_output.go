@@ -181,7 +181,7 @@ func (s *outputSession) publishEvent(next *event) (err error) {
 
 func (s *outputSession) saveCheckpoint(ctx context.Context, next checkpoint) error {
 	if ctx.Err() != nil {
-		return nil
+		return ctx.Err()
 	}
 	if err := s.connection.FlushTimeout(s.Timeout); err != nil {
 		return err
