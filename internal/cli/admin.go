@@ -65,9 +65,6 @@ type adminAdmitCommand struct {
 }
 
 func (c *adminAdmitCommand) Run(s *session) error {
-	if err := s.checkRules2Flag("--restricted", c.Restricted); err != nil {
-		return err
-	}
 	ids, err := c.submitAsAdmin(s, &apiv1.AdmitSponsor{SponsorKey: c.Key.Bytes(), Name: c.Name, Restricted: c.Restricted})
 	if err != nil {
 		return err
@@ -126,18 +123,6 @@ func (c *adminActivateRulesCommand) Run(s *session) error {
 		return err
 	}
 	return s.printRecord(output.NewRecord("rules_version", network.Status.RulesVersion).Add("next_rules_version", omitZero(network.Status.NextRulesVersion)))
-}
-
-// checkRules2Flag refuses a flag whose field rules 1 would ignore without an error.
-func (s *session) checkRules2Flag(name string, isSet bool) error {
-	if !isSet {
-		return nil
-	}
-	network, err := s.getNetwork()
-	if err == nil && network.Status.RulesVersion < 2 {
-		return newUsageError("%s needs rules 2, which the admin has not activated on this network", name)
-	}
-	return err
 }
 
 type adminReplaceKeyCommand struct {

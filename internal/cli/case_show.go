@@ -33,13 +33,11 @@ func queryCaseFile(s *session, caseID uint64) (*caseFile, error) {
 	if file.record, err = query(s, (*client.Client).GetCase, protocol.CaseID(caseID)); err != nil {
 		return nil, err
 	}
-	if file.record.RulesVersion >= 2 { // Rules 1 deduct nothing, and a node of the first release lacks the query.
-		loss, err := query(s, (*client.Client).GetCaseLoss, protocol.CaseID(caseID))
-		if err != nil {
-			return nil, err
-		}
-		file.downtimePay = loss.DowntimePay
+	loss, err := query(s, (*client.Client).GetCaseLoss, protocol.CaseID(caseID))
+	if err != nil {
+		return nil, err
 	}
+	file.downtimePay = loss.DowntimePay
 	file.accused, err = query(s, (*client.Client).GetRelay, protocol.RelayID(file.record.AccusedId))
 	return file, err
 }

@@ -39,6 +39,9 @@ func (c *devnetCommand) Run(s *session) error {
 		OnCatchUp: func(remainingEpochCount int64) {
 			fmt.Fprintf(s.streams.Error, "Settling the %d epochs that remain of the time for which this devnet was stopped.\n", remainingEpochCount)
 		},
+		OnActivation: func(rulesVersion uint32) {
+			fmt.Fprintf(s.streams.Error, "Upgrading this devnet to ledger rules %d, which start when the current epoch ends.\n", rulesVersion)
+		},
 		OnReady: func(summary devnet.Summary) {
 			fmt.Fprintf(s.streams.Output, devnetInstructions,
 				devnet.LedgerNodeCount, summary.RelayCount,

@@ -38,6 +38,13 @@ type result struct {
 }
 
 func newFixture(t testing.TB, config ledgertest.Config) *fixture {
+	f := startFixture(t, config)
+	f.mustRun("sponsor", "register", "--service", f.service.Public().String(), "--issuer", "127.0.0.1:1")
+	return f
+}
+
+// startFixture leaves the sponsor unregistered.
+func startFixture(t testing.TB, config ledgertest.Config) *fixture {
 	f := &fixture{Cluster: ledgertest.Start(t, config), t: t, directory: t.TempDir(), service: identity.GenerateKey()}
 	encoded, err := genesis.Encode(f.Genesis)
 	require.NoError(t, err)
@@ -47,7 +54,6 @@ func newFixture(t testing.TB, config ledgertest.Config) *fixture {
 	require.NoError(t, err)
 	f.submit(f.AdminKey, &apiv1.AdmitSponsor{SponsorKey: f.sponsor.Public().Bytes(), Name: "acme"})
 	f.Fund(f.sponsor.Public(), sponsorBalance)
-	f.mustRun("sponsor", "register", "--service", f.service.Public().String(), "--issuer", "127.0.0.1:1")
 	return f
 }
 

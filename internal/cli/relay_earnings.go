@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"iter"
 	"strings"
 
@@ -23,11 +22,6 @@ type relayEarningsCommand struct {
 func (c *relayEarningsCommand) Run(s *session) error {
 	if c.Owner != (identity.PublicKey{}) && c.RelayID != 0 {
 		return newUsageError("--owner lists every relay of an owner, and --relay-id only one: pass only one of them")
-	}
-	if network, err := s.getNetwork(); err != nil {
-		return err
-	} else if network.Status.GetRulesVersion() == 0 {
-		return errors.New("the ledger node runs the first release, which cannot tell forfeited pay from earned pay; upgrade it first")
 	}
 	_, epochs, err := c.resolvePeriod(s)
 	if err != nil {

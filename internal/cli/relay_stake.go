@@ -73,9 +73,6 @@ func (c *relayJoinCommand) Run(s *session) error {
 	if err := checkPublicAddress(c.Address); err != nil {
 		return err
 	}
-	if err := s.checkRules2Flag("--capacity", c.Capacity != 0); err != nil {
-		return err
-	}
 	key, err := c.loadOwnerKey()
 	if err != nil {
 		return err
@@ -189,9 +186,6 @@ func (c *relayUpdateCommand) Run(s *session) error {
 			return err
 		}
 	}
-	if err := s.checkRules2Flag("--capacity", c.Capacity != nil); err != nil {
-		return err
-	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
 		update := &apiv1.UpdateRelay{RelayId: current.Id, Address: current.Address, WebsocketUrl: current.WebsocketUrl, Capacity: cmp.Or(current.NextCapacity, current.Capacity)}
 		update.KeepsAddress, update.KeepsWebsocketUrl, update.KeepsCapacity = c.Address == nil, c.WebsocketURL == nil, c.Capacity == nil
@@ -235,7 +229,7 @@ func (c *relayLeaveCommand) Run(s *session) error {
 
 type relayWithdrawCommand struct{ relaySelector }
 
-// Run waits in the last epoch of unbonding, in which rules 2 already allowed the withdrawal, so that scripts keep working.
+// Run waits if the stake becomes withdrawable in the next epoch.
 func (c *relayWithdrawCommand) Run(s *session) error {
 	selected, err := c.findRelay(s)
 	if err != nil {
@@ -245,7 +239,7 @@ func (c *relayWithdrawCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if status := network.Status; status.RulesVersion >= 3 && selected.WithdrawableEpoch == status.Epoch+1 {
+	if status := network.Status; selected.WithdrawableEpoch == status.Epoch+1 {
 		fmt.Fprintf(s.streams.Error, "waiting for withdrawable_epoch %d\n", selected.WithdrawableEpoch)
 		if _, err := s.waitForSettlement(status.Epoch); err != nil {
 			return err

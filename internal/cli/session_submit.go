@@ -31,22 +31,31 @@ func (s *session) submit(signer identity.PrivateKey, action transaction.Action) 
 	})
 }
 
-// submitInOrder sets known_change_count under rules 3, so that a copy that outlives this command undoes no later one.
+// minRulesVersion is the first that orders changes, and that refuses a field which it does not know.
+const minRulesVersion = 3
+
+func checkRulesVersion(status *apiv1.NetworkStatus) error {
+	if version := max(status.GetRulesVersion(), 1); version < minRulesVersion {
+		return fmt.Errorf("the network has rules %d, and this command needs at least %d: upgrade every ledger node, then run `streamjury admin activate-rules %d`",
+			version, minRulesVersion, state.MaxRulesVersion)
+	}
+	return nil
+}
+
+// submitInOrder sets known_change_count, so that a copy that outlives this command undoes no later one. Older rules get
+// only the actions that a network may need during its upgrade.
 func submitInOrder(ctx context.Context, ledger *client.Client, signer identity.PrivateKey, action transaction.Action) (*apiv1.Acknowledgement, error) {
 	network, err := ledger.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Submit(ctx, signer, newOrderedBody(network.GetStatus(), action))
-}
-
-// newOrderedBody returns a transaction that every conflicting change after status supersedes.
-func newOrderedBody(status *apiv1.NetworkStatus, action transaction.Action) *apiv1.TransactionBody {
 	body := transaction.NewBody(action)
-	if status.GetRulesVersion() >= 3 {
-		body.KnownChangeCount = new(status.ChangeCount)
+	if err := checkRulesVersion(network.Status); err == nil {
+		body.KnownChangeCount = &network.Status.ChangeCount
+	} else if body.GetActivateRules() == nil && body.GetChangeLedgerMembers() == nil && body.GetLaunchNetwork() == nil {
+		return nil, err
 	}
-	return body
+	return ledger.Submit(ctx, signer, body)
 }
 
 // submitBatches calls submitBatch for each batch of streams. participle says what that does to them.

@@ -74,13 +74,13 @@ func (c *sponsorRegisterCommand) Run(s *session) error {
 	return s.printRecord(describeSponsor(registered).Add("service_key", c.Service))
 }
 
-// describeServices endorses the service key, with the ledger's time as the serial, unless rules 1 are in force. An unchanged
+// describeServices endorses the service key, with the ledger's time as the serial. An unchanged
 // key keeps its serial, because a URL with a higher one refuses each issuer that has not seen it.
 func (c *sponsorRegisterCommand) describeServices(ledger *client.Client, ctx context.Context, sponsorKey identity.PrivateKey) (*apiv1.SponsorServices, error) {
 	services := &apiv1.SponsorServices{ServiceKey: c.Service.Bytes(), IssuerAddresses: c.Issuer, SentinelAddresses: c.Sentinel}
 	network, err := ledger.GetNetwork(ctx)
-	if err != nil || network.GetStatus().GetRulesVersion() < 2 {
-		return services, err
+	if err != nil {
+		return nil, err
 	}
 	registered, err := ledger.GetSponsorByKey(ctx, sponsorKey.Public())
 	if err != nil && !errors.Is(err, client.ErrNotFound) { // The transaction's rejection explains an unknown key.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -20,7 +19,7 @@ func (*statusCommand) Run(s *session) error {
 		return err
 	}
 	standing, err := query(s, (*client.Client).GetNetworkStanding, 0)
-	if err != nil && !errors.Is(err, client.ErrInvalidRequest) { // A node of the first release lacks the query.
+	if err != nil {
 		return err
 	}
 	status := network.Status
@@ -47,10 +46,7 @@ func (*statusCommand) Run(s *session) error {
 		Add("open_case_count", status.OpenCaseCount).
 		Add("shared_outage", status.SharedOutage).
 		Add("members", describeAll(network.Members, describeMember))
-	if standing != nil {
-		record = append(record, describeStanding(standing, status.ActiveRelayCount)...)
-	}
-	return s.printRecord(record)
+	return s.printRecord(append(record, describeStanding(standing, status.ActiveRelayCount)...))
 }
 
 // describeOutdatedRules returns "" once the newest rules are in force or scheduled.

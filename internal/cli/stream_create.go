@@ -28,7 +28,7 @@ type streamSettingsFlags struct {
 	RelayCount                 uint32             `default:"5" help:"Number of relays that carry the stream."`
 	MinRelayStake              uint64             `placeholder:"AMOUNT" help:"Least stake of those relays."`
 	DeadlineMs                 uint32             `default:"5000" help:"A delivery later than this after publication counts against the relay."`
-	ExpectedDeliveriesPerEpoch uint64             `placeholder:"COUNT" help:"Messages times subscribers. Only rules 1 use it, to balance the first assignment."`
+	ExpectedDeliveriesPerEpoch uint64             `placeholder:"COUNT" help:"Stored with the stream, and without effect."`
 	DeclaredMessagesPerS       uint32             `name:"declared-messages-per-s" placeholder:"RATE" help:"Rate up to which relays must keep the deadline."`
 	MaxOffline                 time.Duration      `placeholder:"DURATION" help:"How long a publisher confirms messages without the ledger. The default is 1h."`
 }
@@ -108,11 +108,11 @@ type streamImportCommand struct {
 
 // importPlan is what a stream list adds to the ledger.
 type importPlan struct {
-	// status precedes every query of the plan.
-	status       *apiv1.NetworkStatus
+	// changeCount was read before every other query of the plan.
+	changeCount  uint64
 	orders       []*apiv1.StreamOrder
 	createdCount int
-	// unchangedOrders cost nothing. Under rules 3 they are submitted to supersede a delayed closure of their streams.
+	// unchangedOrders cost nothing. They are submitted to supersede a delayed closure of their streams.
 	unchangedOrders []*apiv1.StreamOrder
 	// cost includes registrationFee.
 	cost, registrationFee protocol.Amount
@@ -151,7 +151,9 @@ func (c *streamImportCommand) Run(s *session) error {
 // submitPlan fails if a listed stream was closed after the plan's queries. Signing the batch again would recreate it.
 func submitPlan(s *session, key identity.PrivateKey, plan *importPlan) error {
 	return submitBatches(s, slices.Concat(plan.orders, plan.unchangedOrders), "imported", func(batch []*apiv1.StreamOrder) ([]uint64, error) {
-		ids, err := s.submitBody(key, newOrderedBody(plan.status, &apiv1.CreateStreams{Streams: batch}))
+		body := transaction.NewBody(&apiv1.CreateStreams{Streams: batch})
+		body.KnownChangeCount = &plan.changeCount
+		ids, err := s.submitBody(key, body)
 		if client.GetRejectionCode(err) == transaction.Superseded {
 			err = fmt.Errorf("%w\na stream of the file was closed during the import; delete its row, or repeat the command to create it again", err)
 		}
@@ -207,6 +209,9 @@ func warnAboutVacancies(s *session, orders []*apiv1.StreamOrder) error {
 
 func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.StreamOrder) (*importPlan, error) {
 	network, err := s.getNetwork()
+	if err == nil {
+		err = checkRulesVersion(network.Status)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -214,18 +219,13 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(orders, func(order *apiv1.StreamOrder) bool { return order.Settings.DeclaredMessagesPerS != 0 }); index >= 0 {
-		if err := s.checkRules2Flag(fmt.Sprintf("declared_messages_per_s of stream %q", orders[index].Settings.Name), true); err != nil {
-			return nil, err
-		}
-	}
 	openNamesByCell, newNamesByCell := map[string]string{}, map[string]string{}
 	for name, stream := range existing {
 		if isStreamOpen(stream) {
 			openNamesByCell[foldSpaces(streamlist.NormalizeName(strings.TrimSpace(name)))] = name
 		}
 	}
-	plan, nameIndex := &importPlan{status: network.Status}, newStreamNameIndex(existing)
+	plan, nameIndex := &importPlan{changeCount: network.Status.ChangeCount}, newStreamNameIndex(existing)
 	for _, order := range orders {
 		if order.Settings.Name, err = nameIndex.resolveOrderName(order.Settings.Name); err != nil {
 			return nil, err
@@ -248,9 +248,7 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			newNamesByCell[cell], stream = order.Settings.Name, nil
 			plan.createdCount++
 		} else if stream.TotalFunded >= order.TotalFunding {
-			if network.Status.GetRulesVersion() >= 3 {
-				order.ExpectedCost, plan.unchangedOrders = new(uint64(0)), append(plan.unchangedOrders, order)
-			}
+			order.ExpectedCost, plan.unchangedOrders = new(uint64(0)), append(plan.unchangedOrders, order)
 			continue
 		}
 		order.ExpectedCost = new(order.TotalFunding - stream.GetTotalFunded())

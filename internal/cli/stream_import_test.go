@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -109,21 +108,12 @@ func TestImportDoesNotRecreateAStreamThatIsClosedWhileItRuns(t *testing.T) {
 	}
 }
 
-func TestDryRunRefusesAClosedNameUnderRules1(t *testing.T) {
+func TestChangesUnderOutdatedRulesNameTheUpgrade(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, ledgertest.Config{AdjustGenesis: func(initial *apiv1.Genesis) { initial.FormatVersion = 1 }})
-	path := f.writeStreamList(1, "")
-	f.mustRun("stream", "import", path)
-	f.mustRun("stream", "close", "s0")
-	require.Contains(t, f.run("stream", "import", path, "--dry-run").error, "its name cannot be reused")
-}
-
-func TestDryRunRefusesADeclaredRateUnderRules1(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, ledgertest.Config{AdjustGenesis: func(initial *apiv1.Genesis) { initial.FormatVersion = 1 }})
-	path := f.writeStreamList(1, "")
-	require.NoError(t, os.WriteFile(path, []byte("name,pay_per_epoch,funding,declared_messages_per_s\na,1,1,\nb,2,2,5\n"), 0o600))
-	require.Contains(t, f.run("stream", "import", path, "--dry-run").error, `declared_messages_per_s of stream "b" needs rules 2`)
+	f := startFixture(t, ledgertest.Config{AdjustGenesis: func(initial *apiv1.Genesis) { initial.FormatVersion = 1 }})
+	for _, command := range []string{"stream import --dry-run " + f.writeStreamList(1, ""), "stream create a --pay-per-epoch 1 --funding 1 --declared-messages-per-s 5"} {
+		require.Contains(t, f.run(strings.Fields(command)...).error, "the network has rules 1, and this command needs at least 3", command)
+	}
 }
 
 func TestTopUpRetryFindsItsFirstResultAfterTheNameIsReused(t *testing.T) {

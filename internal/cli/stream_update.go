@@ -68,16 +68,7 @@ func (f ownStreamsSelector) changeStreams(s *session, countName string, skipsClo
 	if err != nil {
 		return err
 	}
-	submittedIDs := streamIDs
-	if len(closedIDs) > 0 {
-		network, err := s.getNetwork()
-		if err != nil {
-			return err
-		}
-		if network.Status.GetRulesVersion() >= 3 { // A repeated closure supersedes a delayed creation of the same name.
-			submittedIDs = slices.Concat(streamIDs, closedIDs)
-		}
-	}
+	submittedIDs := slices.Concat(streamIDs, closedIDs) // A repeated closure supersedes a delayed creation of the same name.
 	submitBatch := func(ids []uint32) ([]uint64, error) { return s.submit(key, newAction(ids)) }
 	if err := submitBatches(s, submittedIDs, "changed", submitBatch); err != nil {
 		return err

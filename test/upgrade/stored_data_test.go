@@ -79,6 +79,11 @@ func (l *ledger) requireAuthenticatedUpgrade(storedVersion int) {
 	l.t.Helper()
 	require.Contains(l.t, l.mustRun("status"), "admin activate-rules 4")
 	l.activateNewestRules()
+	l.verifyUpgradedExport(storedVersion)
+}
+
+func (l *ledger) verifyUpgradedExport(storedVersion int) {
+	l.t.Helper()
 	require.NotContains(l.t, l.mustRun("status"), "admin activate-rules")
 	l.mustRun("epoch wait")
 	l.mustRun("export --out upgraded.export")
@@ -159,6 +164,7 @@ func checkStoredDevnet(t *testing.T, version int, host string) {
 		require.Equal(t, "after the upgrade", message.Payload)
 	}
 	requireLaterMessage()
-	l.requireAuthenticatedUpgrade(version)
+	require.Contains(t, l.readLog(1), "Upgrading this devnet to ledger rules 4")
+	l.verifyUpgradedExport(version)
 	requireLaterMessage()
 }

@@ -27,13 +27,15 @@ import (
 // LedgerNodeCount is the size of a devnet's ledger.
 const LedgerNodeCount = 3
 
-// Config configures a devnet. Every field but OnCatchUp is required.
+// Config configures a devnet. Every field but OnCatchUp and OnActivation is required.
 type Config struct {
 	Directory string
 	// Layout applies only when Directory holds no devnet yet.
 	Layout Layout
 	// OnCatchUp is called once if the start is delayed by the epochs for which the devnet was stopped.
 	OnCatchUp func(remainingEpochCount int64)
+	// OnActivation is called if the start waits for the activation of newer ledger rules.
+	OnActivation func(rulesVersion uint32)
 	// OnReady is called once the network is launched and every daemon serves.
 	OnReady func(Summary)
 }
@@ -84,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 		files: opened, group: group, logger: slog.New(slog.NewTextHandler(logFile, nil)), ready: make(chan struct{}, opened.RelayCount+1),
 	}
 	group.Go(func() error {
-		err := r.startNetwork(groupContext, config.OnCatchUp)
+		err := r.startNetwork(groupContext, config)
 		if err == nil {
 			config.OnReady(Summary{
 				RelayCount: opened.RelayCount, ConfigPath: opened.getPath(configName), LogPath: logFile.Name(),
@@ -98,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	return group.Wait()
 }
 
-func (r *runner) startNetwork(ctx context.Context, onCatchUp func(int64)) error {
+func (r *runner) startNetwork(ctx context.Context, config Config) error {
 	for index, key := range r.ledgerKeys {
 		name := getLedgerName(index)
 		r.group.Go(func() error {
@@ -112,7 +114,10 @@ func (r *runner) startNetwork(ctx context.Context, onCatchUp func(int64)) error 
 	if err := r.populateLedger(ctx, time.Now); err != nil {
 		return err
 	}
-	if err := r.waitForCatchUp(ctx, onCatchUp); err != nil {
+	if err := r.waitForCatchUp(ctx, config.OnCatchUp); err != nil {
+		return err
+	}
+	if err := r.activateNewestRules(ctx, config.OnActivation); err != nil {
 		return err
 	}
 	r.group.Go(func() error { return r.runSponsor(ctx) })

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
@@ -69,6 +71,34 @@ func (f *files) waitForCatchUp(ctx context.Context, onDelay func(epochCount int6
 		if !isReported && time.Since(startedAt) > time.Second && onDelay != nil {
 			isReported = true
 			onDelay(epochCount)
+		}
+		_ = retry.Sleep(ctx, pollInterval) // The next query reports the end of ctx.
+	}
+}
+
+// activateNewestRules upgrades a devnet of an earlier release, because the daemons need the newest rules. They apply
+// when the current epoch ends.
+func (f *files) activateNewestRules(ctx context.Context, onActivation func(version uint32)) error {
+	ledger, err := client.New(client.Config{Genesis: f.genesis})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	for {
+		network, err := ledger.GetNetwork(ctx)
+		if err != nil || network.Status.RulesVersion == state.MaxRulesVersion {
+			return err
+		}
+		if adminKey := network.Status.AdminKey; len(adminKey) > 0 && !bytes.Equal(adminKey, f.admin.Public().Bytes()) {
+			return nil // The holder of the new admin key activates them.
+		}
+		if network.Status.NextRulesVersion != state.MaxRulesVersion {
+			if _, err := ledger.Submit(ctx, f.admin, transaction.NewBody(&apiv1.ActivateRules{Version: state.MaxRulesVersion})); err != nil {
+				return fmt.Errorf("activate rules %d: %w", state.MaxRulesVersion, err)
+			}
+			if onActivation != nil {
+				onActivation(state.MaxRulesVersion)
+			}
 		}
 		_ = retry.Sleep(ctx, pollInterval) // The next query reports the end of ctx.
 	}
