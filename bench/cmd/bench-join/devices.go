@@ -5,89 +5,118 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
-	"github.com/streamjury/streamjury/internal/sim/supervisor"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
 const (
-	devicesRole     = "devices"
-	expectedPayload = "latest message"
-	tokenLifetime   = 12 * time.Hour
-	pollInterval    = 20 * time.Millisecond
+	devicesRole   = "devices"
+	tokenLifetime = 12 * time.Hour
 )
 
 // deviceGroup is the devices of one process: those from FirstIndex up to but excluding EndIndex.
 type deviceGroup struct {
-	Source                            subscriber.Source
+	Sources                           []subscriber.Source
 	TokenSecret                       []byte
 	StartAt                           time.Time
 	FirstIndex, EndIndex, Concurrency int
-	PathPrefix                        string
+	// ArrivalRate, unless it is 0, replaces Concurrency.
+	ArrivalRate float64
+	PathPrefix  string
 }
 
 func (g deviceGroup) getLogPath() string { return g.PathPrefix + ".log" }
 
-// getMarkerPath names the file that exists once every device has joined.
-func (g deviceGroup) getMarkerPath() string { return g.PathPrefix + ".joined" }
+// getProgressPath names a file whose size is the number of devices that have joined.
+func (g deviceGroup) getProgressPath() string { return g.PathPrefix + ".joined" }
 
-// runDevices keeps the devices connected until their tokens expire.
+// runDevices returns only when a device fails.
 func (g deviceGroup) runDevices() (err error) {
 	tokens := make([]string, g.EndIndex-g.FirstIndex)
 	for offset := range tokens {
 		tokens[offset], err = issuer.NewToken(g.TokenSecret, issuer.Claims{
-			Subject: fmt.Sprint("account-", g.FirstIndex+offset), Streams: []string{g.Source.StreamName}, Expiry: g.StartAt.Add(tokenLifetime), WithholdingLimit: 1,
+			Subject: fmt.Sprint("account-", g.FirstIndex+offset), Streams: []string{"*"}, Expiry: g.StartAt.Add(tokenLifetime), WithholdingLimit: 1,
 		})
 		if err != nil {
 			return err
 		}
 	}
+	progress, err := os.Create(g.getProgressPath())
+	if err != nil {
+		return err
+	}
 	time.Sleep(time.Until(g.StartAt))
-	joins, ctx := errgroup.WithContext(context.Background())
-	joins.SetLimit(g.Concurrency)
+	devices, ctx := errgroup.WithContext(context.Background())
+	var joinedCount atomic.Int64
+	devices.Go(func() (err error) {
+		for err == nil && retry.Sleep(ctx, pollInterval) == nil {
+			err = progress.Truncate(joinedCount.Load())
+		}
+		return err
+	})
+	var joins errgroup.Group
+	if g.ArrivalRate == 0 {
+		joins.SetLimit(g.Concurrency)
+	}
 	for offset, token := range tokens {
-		joins.Go(func() error { return g.joinStream(ctx, g.FirstIndex+offset, token) })
+		if g.ArrivalRate > 0 {
+			time.Sleep(time.Until(g.StartAt.Add(time.Duration(float64(offset) / g.ArrivalRate * float64(time.Second)))))
+		}
+		joins.Go(func() error {
+			if g.joinStreams(ctx, devices, g.FirstIndex+offset, token) == nil {
+				joinedCount.Add(1)
+			}
+			return nil
+		})
 	}
-	if err := joins.Wait(); err != nil {
-		return err
-	}
-	if err := os.WriteFile(g.getMarkerPath(), nil, 0o600); err != nil {
-		return err
-	}
-	time.Sleep(tokenLifetime)
-	return nil
+	return devices.Wait()
 }
 
-// joinStream gives the device its own loopback address, because issuers and relays limit each source.
-func (g deviceGroup) joinStream(ctx context.Context, index int, token string) error {
+// joinStreams gives the device its own loopback address, and passes its readers and any failure to devices.
+func (g deviceGroup) joinStreams(ctx context.Context, devices *errgroup.Group, index int, token string) error {
 	dialer := transport.NewDialer()
 	dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(1+index>>16), byte(index>>8), byte(index))}
 	device := subscriber.NewClient(subscriber.Config{Dial: transport.OverlapDials(dialer.DialContext)})
-	subscription, err := device.Subscribe(ctx, subscriber.Request{Source: g.Source, Token: token, StartAtLatest: true})
-	if err != nil {
-		return fmt.Errorf("device %d: %w", index, err)
+	var joins errgroup.Group
+	for _, source := range g.Sources {
+		joins.Go(func() error {
+			subscription, err := device.Subscribe(ctx, subscriber.Request{Source: source, Token: token, StartAtLatest: true})
+			var number int
+			if err == nil {
+				number, err = readNumber(ctx, subscription)
+			}
+			devices.Go(func() error { return fmt.Errorf("device %d: %w", index, followNumbers(ctx, subscription, number, err)) })
+			return err
+		})
 	}
-	message, err := subscription.Next(ctx)
-	if err == nil && string(message.Payload) != expectedPayload {
-		return fmt.Errorf("device %d received %q, expected %q", index, message.Payload, expectedPayload)
-	}
-	return err
+	return joins.Wait()
 }
 
-func (g deviceGroup) waitForJoins(ctx context.Context, process *supervisor.Process) error {
-	for {
-		if _, err := os.Stat(g.getMarkerPath()); err == nil {
-			return nil
-		}
-		if _, hasExited := process.GetExitCode(); hasExited || retry.Sleep(ctx, pollInterval) != nil {
-			log, _ := os.ReadFile(g.getLogPath()) // The log only adds detail.
-			return fmt.Errorf("devices %d to %d did not all join before their process or the run ended: %s", g.FirstIndex, g.EndIndex-1, log)
-		}
+func readNumber(ctx context.Context, subscription *subscriber.Subscription) (int, error) {
+	message, err := subscription.Next(ctx)
+	if err != nil {
+		return 0, err
 	}
+	return strconv.Atoi(string(message.Payload))
+}
+
+// followNumbers returns joinErr, or the first failure to receive the number after last within two publish intervals.
+func followNumbers(ctx context.Context, subscription *subscriber.Subscription, last int, joinErr error) (err error) {
+	for err = joinErr; err == nil; last++ {
+		readContext, cancel := context.WithTimeout(ctx, 2*publishInterval)
+		var number int
+		if number, err = readNumber(readContext, subscription); err == nil && number != last+1 {
+			err = fmt.Errorf("received message %d, expected %d", number, last+1)
+		}
+		cancel()
+	}
+	return err
 }

@@ -1,5 +1,6 @@
-// Command bench-join measures how long separate devices take to join one stream through one issuer. Each has its own
-// token, key and TLS connections, and has joined once it has decrypted the stream's latest message. All stay connected.
+// Command bench-join measures how separate devices join streams. Each has its own token, key and TLS connections, and
+// has joined once it has decrypted a message of each stream of its watchlist. All stay connected, and fail the run if
+// they miss a message.
 package main
 
 import (
@@ -11,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -18,30 +20,35 @@ import (
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
 	"github.com/streamjury/streamjury/bench/internal/network"
-	"github.com/streamjury/streamjury/internal/sim/supervisor"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/publisher"
 )
 
 const (
-	// devicesPerProcess suits the default capacity of a relay, and a limit of 20,000 open files.
-	devicesPerProcess = 10_000
-	// startDelay lets the device processes start and sign their tokens.
-	startDelay = 3 * time.Second
+	// subscriptionsPerProcess suits the default capacity of a relay, and a limit of 20,000 open files.
+	subscriptionsPerProcess = 8000
+	// publishInterval keeps the deliveries to 100,000 subscriptions within a few cores.
+	publishInterval = 5 * time.Second
 )
 
 type options struct {
 	Devices     int           `default:"100000" help:"Devices that join."`
 	Concurrency int           `default:"4000" help:"Devices that are joining at one time."`
-	IssuerCores int           `default:"4" help:"Cores of the sponsor daemon. Devices, relays and the ledger share the others."`
+	Watchlist   int           `default:"1" help:"Streams to which each device subscribes."`
+	Issuers     int           `default:"1" help:"Sponsor daemons."`
+	IssuerCores int           `default:"4" help:"Cores of each sponsor daemon. Devices, relays and the ledger share the others."`
+	Overload    float64       `help:"After those devices, as many again arrive at this multiple of their rate, whatever the issuers answer."`
+	KillIssuers int           `help:"Issuers that are killed once a quarter of the overload has joined."`
 	Runs        int           `default:"3" help:"Runs, each on a new network."`
 	Timeout     time.Duration `default:"5m" help:"Limit of each run."`
 }
 
 func (o *options) Run(ctx context.Context) error {
-	if min(o.Devices, o.Concurrency, o.IssuerCores) < 1 {
-		return errors.New("--devices, --concurrency and --issuer-cores must be at least 1")
+	if min(o.Devices, o.Concurrency, o.Watchlist, o.Issuers, o.IssuerCores) < 1 || o.KillIssuers >= o.Issuers {
+		return errors.New("--devices, --concurrency, --watchlist, --issuers and --issuer-cores must be at least 1, and --kill-issuers below --issuers")
 	}
-	cores, err := ledgercluster.AssignCores(1, o.IssuerCores)
+	cores, err := ledgercluster.AssignCores(o.Issuers, o.IssuerCores)
 	if err != nil {
 		return err
 	}
@@ -54,7 +61,7 @@ func (o *options) Run(ctx context.Context) error {
 	return nil
 }
 
-func (o *options) countProcesses() int { return (o.Devices-1)/devicesPerProcess + 1 }
+func (o *options) countProcesses() int { return (o.Devices*o.Watchlist-1)/subscriptionsPerProcess + 1 }
 
 func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) error {
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
@@ -64,9 +71,13 @@ func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) err
 		return err
 	}
 	defer os.RemoveAll(directory)
+	relayCount := o.countProcesses()
+	if o.Overload > 0 {
+		relayCount *= 2
+	}
 	config := network.Config{
-		Directory: directory, StreamCount: 1, RelayCores: slices.Repeat([][]int{cores.Load}, max(3, o.countProcesses())),
-		SupportCores: cores.Load, SponsorCores: cores.Nodes[0], TokenSecret: []byte(rand.Text() + rand.Text()),
+		Directory: directory, StreamCount: o.Watchlist, RelayCores: slices.Repeat([][]int{cores.Load}, max(3, relayCount)),
+		SupportCores: cores.Load, IssuerCores: cores.Nodes, TokenSecret: []byte(rand.Text() + rand.Text()),
 	}
 	running, err := network.Start(ctx, config)
 	if err != nil {
@@ -78,44 +89,32 @@ func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) err
 		return err
 	}
 	defer source.Close()
-	if _, err := source.Publish(ctx, 1, []byte(expectedPayload)); err != nil {
+	go o.publishMessages(ctx, source)
+
+	paced := &wave{options: o, network: running, config: config, name: "paced"}
+	defer paced.stopProcesses()
+	peakRate, err := paced.measureJoins(ctx)
+	if err != nil || o.Overload == 0 {
 		return err
 	}
-	if err := source.Flush(ctx); err != nil {
+	storm := &wave{options: o, network: running, config: config, name: "storm", firstIndex: o.Devices, arrivalRate: o.Overload * peakRate}
+	defer storm.stopProcesses()
+	stormRate, err := storm.measureJoins(ctx)
+	if err != nil {
 		return err
 	}
-	return o.measureJoins(ctx, running, config)
+	fmt.Printf("the storm joined at %.1f%% of the paced rate\n", 100*stormRate/peakRate)
+	return errors.Join(retry.Sleep(ctx, 2*publishInterval), paced.checkProcesses(), storm.checkProcesses())
 }
 
-func (o *options) measureJoins(ctx context.Context, running *network.Network, config network.Config) error {
-	startAt, processCount := time.Now().Add(startDelay), o.countProcesses()
-	var groups []deviceGroup
-	var processes []*supervisor.Process
-	for index := range processCount {
-		group := deviceGroup{
-			Source: running.GetSource(0), TokenSecret: config.TokenSecret, StartAt: startAt, Concurrency: max(1, o.Concurrency/processCount),
-			FirstIndex: index * o.Devices / processCount, EndIndex: (index + 1) * o.Devices / processCount,
-			PathPrefix: filepath.Join(config.Directory, fmt.Sprint("devices", index)),
+// publishMessages publishes ascending numbers until ctx ends. The devices notice a failure.
+func (o *options) publishMessages(ctx context.Context, source *publisher.Publisher) {
+	for number := 0; ctx.Err() == nil; number++ {
+		for index := range o.Watchlist {
+			_, _ = source.Publish(ctx, client.StreamID(index+1), []byte(strconv.Itoa(number)))
 		}
-		started, err := ledgercluster.StartRole(devicesRole, group, config.SupportCores, group.getLogPath())
-		if err != nil {
-			return err
-		}
-		defer started.Terminate()
-		groups, processes = append(groups, group), append(processes, started)
+		_ = retry.Sleep(ctx, publishInterval)
 	}
-	issuer := []*supervisor.Process{running.Sponsor}
-	issuerBefore := ledgercluster.SumUsage(issuer)
-	for index, group := range groups {
-		if err := group.waitForJoins(ctx, processes[index]); err != nil {
-			return err
-		}
-	}
-	elapsed, issuerAfter := time.Since(startAt), ledgercluster.SumUsage(issuer)
-	fmt.Printf("%d devices joined in %.1f s; CPU per device: issuer %d µs, device %d µs; issuer %d MiB\n", o.Devices, elapsed.Seconds(),
-		(issuerAfter.CPUTime-issuerBefore.CPUTime).Microseconds()/int64(o.Devices),
-		ledgercluster.SumUsage(processes).CPUTime.Microseconds()/int64(o.Devices), issuerAfter.ResidentBytes>>20)
-	return nil
 }
 
 func main() {

@@ -27,6 +27,7 @@ type daemonConfig struct {
 	// Addresses holds a relay's address, or a sponsor's issuer and sentinel addresses.
 	Addresses   []string
 	TokenSecret []byte
+	IssuerIndex int
 	IsDropper   bool
 }
 
@@ -62,7 +63,11 @@ func serveRelay(config daemonConfig) error {
 func serveSponsor(config daemonConfig) error {
 	initial, genesisErr := client.LoadGenesis(config.GenesisPath)
 	issuerListener, issuerErr := net.Listen("tcp", config.Addresses[0])
-	sentinelListener, sentinelErr := net.Listen("tcp", config.Addresses[1])
+	var sentinelListener net.Listener
+	var sentinelErr error
+	if config.IssuerIndex == 0 {
+		sentinelListener, sentinelErr = net.Listen("tcp", config.Addresses[1])
+	}
 	if err := errors.Join(genesisErr, issuerErr, sentinelErr); err != nil {
 		return err
 	}
@@ -72,6 +77,6 @@ func serveSponsor(config daemonConfig) error {
 	}
 	return sponsornode.Run(context.Background(), sponsornode.Config{
 		Genesis: initial, ServiceKey: identity.NewKeyFromSeed(config.Seed), DataDirectory: config.Directory,
-		IssuerListener: issuerListener, SentinelListener: sentinelListener, Access: access,
+		IssuerListener: issuerListener, IssuerIndex: config.IssuerIndex, SentinelListener: sentinelListener, Access: access,
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -38,8 +39,8 @@ type Config struct {
 	RelayCores [][]int
 	// SupportCores run the ledger and the sponsor.
 	SupportCores []int
-	// SponsorCores, when set, run the sponsor instead.
-	SponsorCores []int
+	// IssuerCores, when set, has one element for each sponsor daemon. The first is also the sentinel.
+	IssuerCores [][]int
 	// TokenSecret, when set, makes the issuer require tokens.
 	TokenSecret []byte
 	// HasDropper makes the first relay handle DropSignal.
@@ -51,11 +52,11 @@ type Network struct {
 	Ledger                   *client.Client
 	PublisherKey, ServiceKey identity.PrivateKey
 	Relays                   []Relay
-	Sponsor                  *supervisor.Process
+	Issuers                  []*supervisor.Process
 
-	config        Config
-	cluster       *ledgercluster.Cluster
-	issuerAddress string
+	config          Config
+	cluster         *ledgercluster.Cluster
+	issuerAddresses []string
 }
 
 // Relay is one relay daemon.
@@ -99,8 +100,8 @@ func (n *Network) Stop() {
 	for _, relay := range n.Relays {
 		relay.Process.Terminate()
 	}
-	if n.Sponsor != nil {
-		n.Sponsor.Terminate()
+	for _, daemon := range n.Issuers {
+		daemon.Terminate()
 	}
 	if n.Ledger != nil {
 		n.Ledger.Close()
@@ -110,7 +111,11 @@ func (n *Network) Stop() {
 
 // GetSource locates a stream for the subscriber library.
 func (n *Network) GetSource(streamIndex int) subscriber.Source {
-	return subscriber.Source{IssuerAddress: n.issuerAddress, ServiceKey: n.ServiceKey.Public(), StreamName: getStreamName(streamIndex)}
+	home := (streamIndex + 1) % len(n.issuerAddresses)
+	return subscriber.Source{
+		IssuerAddress: n.issuerAddresses[home], FallbackAddresses: strings.Join(slices.Concat(n.issuerAddresses[home+1:], n.issuerAddresses[:home]), ","),
+		ServiceKey: n.ServiceKey.Public(), StreamName: getStreamName(streamIndex),
+	}
 }
 
 // GetScope returns what a stream's signatures are bound to.
@@ -128,26 +133,31 @@ func (n *Network) submit(ctx context.Context, signer identity.PrivateKey, action
 func (n *Network) startDaemon(role, name string, key identity.PrivateKey, addresses []string, cores []int) (*supervisor.Process, error) {
 	directory := filepath.Join(n.config.Directory, name)
 	config := daemonConfig{Seed: key.Seed(), GenesisPath: filepath.Join(n.config.Directory, "genesis.json"), Directory: directory, Addresses: addresses, TokenSecret: n.config.TokenSecret}
+	config.IssuerIndex = len(n.Issuers)
 	config.IsDropper = n.config.HasDropper && role == relayRole && len(n.Relays) == 0
 	return ledgercluster.StartRole(role, config, cores, directory+".log")
 }
 
 func (n *Network) startSponsor(ctx context.Context, owner identity.PrivateKey) error {
-	addresses, err := ledgercluster.FindFreeAddresses(2)
+	issuerCores := n.config.IssuerCores
+	if issuerCores == nil {
+		issuerCores = [][]int{n.config.SupportCores}
+	}
+	addresses, err := ledgercluster.FindFreeAddresses(1 + len(issuerCores))
 	if err != nil {
 		return err
 	}
-	n.issuerAddress = addresses[0]
-	cores := n.config.SponsorCores
-	if cores == nil {
-		cores = n.config.SupportCores
-	}
-	if n.Sponsor, err = n.startDaemon(sponsorRole, "sponsor", n.ServiceKey, addresses, cores); err != nil {
-		return err
+	n.issuerAddresses = addresses[1:]
+	for index, cores := range issuerCores {
+		started, err := n.startDaemon(sponsorRole, fmt.Sprint("sponsor", index), n.ServiceKey, []string{n.issuerAddresses[index], addresses[0]}, cores)
+		if err != nil {
+			return err
+		}
+		n.Issuers = append(n.Issuers, started)
 	}
 	return errors.Join(
 		n.submit(ctx, n.cluster.AdminKey, &apiv1.AdmitSponsor{SponsorKey: owner.Public().Bytes(), Name: "benchmark"}),
-		n.submit(ctx, owner, &apiv1.SponsorServices{ServiceKey: n.ServiceKey.Public().Bytes(), IssuerAddresses: addresses[:1], SentinelAddresses: addresses[1:]}))
+		n.submit(ctx, owner, &apiv1.SponsorServices{ServiceKey: n.ServiceKey.Public().Bytes(), IssuerAddresses: n.issuerAddresses, SentinelAddresses: addresses[:1]}))
 }
 
 func (n *Network) startRelays(ctx context.Context, owner identity.PrivateKey) error {
