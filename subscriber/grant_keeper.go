@@ -60,7 +60,7 @@ func (s *Subscription) requestFirstGrant(ctx context.Context) (*apiv1.Grant, err
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if err := retry.Sleep(ctx, retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval)); err != nil {
+		if err := retry.Sleep(ctx, max(retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval), s.issuer.GetRetryDelay())); err != nil {
 			return nil, fmt.Errorf("%w: no ticket: %w", err, lastErr)
 		}
 		s.logger.Warn("ticket request failed; retrying", "error", lastErr)
@@ -89,7 +89,7 @@ func (s *Subscription) getRenewalTimeLocked() time.Time {
 	if renewal.isUrgent {
 		limit = min(max(s.grant.epochLength/20, time.Second), maxUrgentGrantInterval)
 	}
-	earliest := renewal.requestedAt.Add(retry.GetDelay(renewal.attemptCount, minGrantInterval, limit))
+	earliest := renewal.requestedAt.Add(max(retry.GetDelay(renewal.attemptCount, minGrantInterval, limit), s.issuer.GetRetryDelay()))
 	if dueAt := s.grant.convertTime(s.grant.GetRenewAtMs()); !renewal.isRefreshDue && dueAt.After(earliest) {
 		return dueAt
 	}

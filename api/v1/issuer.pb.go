@@ -277,8 +277,11 @@ type Grant struct {
 	// For a closed stream: true when its relays know only the route's previous_service_key, so that the subscriber must go on
 	// showing the tickets that it holds.
 	KeepsPreviousTickets bool `protobuf:"varint,17,opt,name=keeps_previous_tickets,json=keepsPreviousTickets,proto3" json:"keeps_previous_tickets,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Lets later requests pass the joins that wait at an overloaded issuer. A client sends it in the header
+	// Streamjury-Renewal-Pass and, if it can, as an ALPN name.
+	RenewalPass   string `protobuf:"bytes,80,opt,name=renewal_pass,json=renewalPass,proto3" json:"renewal_pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -421,6 +424,13 @@ func (x *Grant) GetKeepsPreviousTickets() bool {
 		return x.KeepsPreviousTickets
 	}
 	return false
+}
+
+func (x *Grant) GetRenewalPass() string {
+	if x != nil {
+		return x.RenewalPass
+	}
+	return ""
 }
 
 type PayloadKey struct {
@@ -1512,7 +1522,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\xd1\x05\n" +
+	"\aoutcome\"\xf4\x05\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
@@ -1531,7 +1541,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0flimited_tickets\x18\x0e \x03(\v2\x15.streamjury.v1.TicketR\x0elimitedTickets\x12$\n" +
 	"\x0eledger_time_ms\x18\x0f \x01(\x03R\fledgerTimeMs\x12\x14\n" +
 	"\x05stale\x18\x10 \x01(\bR\x05stale\x124\n" +
-	"\x16keeps_previous_tickets\x18\x11 \x01(\bR\x14keepsPreviousTicketsJ\x04\b\x05\x10\x06\".\n" +
+	"\x16keeps_previous_tickets\x18\x11 \x01(\bR\x14keepsPreviousTickets\x12!\n" +
+	"\frenewal_pass\x18P \x01(\tR\vrenewalPassJ\x04\b\x05\x10\x06\".\n" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +

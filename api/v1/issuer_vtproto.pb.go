@@ -112,6 +112,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.LedgerTimeMs = m.LedgerTimeMs
 	r.Stale = m.Stale
 	r.KeepsPreviousTickets = m.KeepsPreviousTickets
+	r.RenewalPass = m.RenewalPass
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -790,6 +791,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.KeepsPreviousTickets != that.KeepsPreviousTickets {
+		return false
+	}
+	if this.RenewalPass != that.RenewalPass {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1564,6 +1568,15 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RenewalPass) > 0 {
+		i -= len(m.RenewalPass)
+		copy(dAtA[i:], m.RenewalPass)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenewalPass)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.KeepsPreviousTickets {
 		i--
@@ -2819,6 +2832,10 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.KeepsPreviousTickets {
 		n += 3
+	}
+	l = len(m.RenewalPass)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4119,6 +4136,38 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsPreviousTickets = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalPass", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenewalPass = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

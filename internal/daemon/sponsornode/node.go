@@ -22,15 +22,13 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit/auditnode"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/sponsor/secretstore"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
-
-// maxIssuerConnections bounds each issuer listener.
-const maxIssuerConnections = 16_000
 
 // Config configures a sponsor's daemon. Genesis, ServiceKey, DataDirectory and one listener are required.
 // Run closes the listeners.
@@ -108,7 +106,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	peers := issuerclient.NewPool(config.Dial, certificate)
 	defer peers.Close()
-	daemon := &daemon{config: config, view: sponsorView}
+	gate, err := overload.NewGate()
+	if err != nil {
+		return err
+	}
+	defer gate.Close()
+	daemon := &daemon{config: config, view: sponsorView, gate: gate}
 	daemon.certificate.Store(&certificate)
 	if err := daemon.createServices(ledger, peers); err != nil {
 		return err
@@ -119,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 type daemon struct {
 	config Config
 	view   *view.View
+	gate   *overload.Gate
 	// certificate carries the endorsement of the service key, once the view has it.
 	certificate atomic.Pointer[tls.Certificate]
 	// Each service is nil without its listener.
@@ -181,13 +185,15 @@ func (d *daemon) runServices(ctx context.Context) error {
 		group.Go(func() error { return server.Serve(ctx, listener) })
 	}
 	if d.issuer != nil {
-		handler := d.issuer.NewHandler()
+		server := d.issuer.NewServer(d.gate)
 		group.Go(func() error { d.issuer.Run(ctx); return nil })
-		startServer(d.config.IssuerListener, handler, pinnedTLS, maxIssuerConnections)
+		startServer(d.config.IssuerListener, server.Handler, server.LimitHandshakes(pinnedTLS), issuer.MaxConnections)
 		if d.config.BrowserListener != nil {
 			// Any origin may call: access rests on the token in the request body, never on cookies.
-			anyOrigin := cors.New(cors.Options{AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, MaxAge: 7200})
-			startServer(d.config.BrowserListener, anyOrigin.Handler(handler), d.config.BrowserTLS, maxIssuerConnections)
+			anyOrigin := cors.New(cors.Options{
+				AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, ExposedHeaders: []string{overload.RetryHeader}, MaxAge: 7200,
+			})
+			startServer(d.config.BrowserListener, anyOrigin.Handler(server.Handler), server.LimitHandshakes(d.config.BrowserTLS), issuer.MaxConnections)
 		}
 	}
 	if d.routeChecker != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
@@ -33,6 +34,8 @@ const (
 	largeMessageBytes     = 16 << 10
 	maxHeaderBytes        = 8 << 10
 	maxCallsPerConnection = 256
+	// maxQueuedHandshakes holds every relay of the full scale, which all reconnect when their node stops.
+	maxQueuedHandshakes = 8192
 )
 
 // caller describes the origin of one call.
@@ -76,6 +79,7 @@ type server struct {
 	http        *http.Server
 	listener    net.Listener
 	connections *connectionTable
+	gate        *overload.Gate
 	// calls is held for reading by every running call, and for writing from close on.
 	calls sync.RWMutex
 }
@@ -93,7 +97,12 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 	handler = limitRequestBodies(service.exchangeHistoryMarks(handler), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
 	connections := newConnectionTable(limits, config.Logger, metrics.refusals.WithLabelValues("connections").Inc)
-	s := &server{listener: transport.DirectListener{Listener: shortQueueListener{listener}}, connections: connections}
+	gate, err := overload.NewGate()
+	if err != nil {
+		return nil, err
+	}
+	handshakes := gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedHandshakes, MaxWait: overload.MaxSilentWait})
+	s := &server{listener: transport.DirectListener{Listener: shortQueueListener{listener}}, connections: connections, gate: gate}
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !s.calls.TryRLock() {
@@ -122,7 +131,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 				connections.removeConnection(connection)
 			}
 		},
-		TLSConfig:         transport.NewServerConfig(certificate),
+		TLSConfig:         overload.LimitHandshakes(transport.NewServerConfig(certificate), func(*tls.ClientHelloInfo) *overload.Queue { return handshakes }),
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       requestBodyTimeout,
 		IdleTimeout:       idleTimeout,
@@ -150,6 +159,6 @@ func (s *server) serve() error {
 // close drops every connection and waits for the running calls. Clients repeat those calls on another node.
 func (s *server) close() {
 	_ = s.http.Close()
-	_ = s.listener.Close()
+	_ = errors.Join(s.listener.Close(), s.gate.Close())
 	s.calls.Lock()
 }

@@ -136,6 +136,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 		TimeMs: int64(now), RenewAtMs: int64(now.Add(leaseDuration * 3 / 4)),
 		PayloadKeys:          i.derivePayloadKeys(route, stream.Scope, now, accessDuration),
 		MinReceiptMillionths: uint32(math.Ceil(terms.minReceiptProbability * ticket.Million)),
+		RenewalPass:          i.hasher.newRenewalPass(now.Add(accessDuration)),
 	}
 	if accessDuration > leaseDuration {
 		grant.ReserveTicket = stream.IssueReserve(i.config.ServiceKey, grant.Ticket, now.Add(accessDuration))

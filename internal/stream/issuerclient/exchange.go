@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
@@ -32,7 +33,8 @@ type grantExchange struct {
 	isTried, hasFailed map[string]bool
 }
 
-// requestFromAny returns the first grant. Only ErrUnknownStream ends it at once, because the ledger has confirmed that.
+// requestFromAny returns the first grant. ErrUnknownStream ends it at once, because the ledger has confirmed that, and so
+// does an overloaded issuer, because the others have the same storm.
 func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (*validGrant, error) {
 	var denials, failures []error
 	for _, address := range addresses {
@@ -41,7 +43,7 @@ func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (
 		}
 		next, err := e.requestFrom(ctx, address, false)
 		switch {
-		case err == nil || errors.Is(err, ErrUnknownStream):
+		case err == nil || errors.Is(err, ErrUnknownStream) || overload.FindRefusal(err) != nil:
 			return next, err
 		case errors.Is(err, ErrDenied): // This issuer may lack a new token secret.
 			denials = append(denials, err)
@@ -79,7 +81,9 @@ func (e grantExchange) requestFrom(ctx context.Context, address string, refusesR
 
 // callIssuer returns one of its three results. It is safe for concurrent use.
 func (e grantExchange) callIssuer(ctx context.Context, address string, request *apiv1.IssueTicketRequest) (next *validGrant, redirectAddress string, err error) {
-	response, err := Call(ctx, e.pool, Issuer{Address: address, Trust: e.held.issuer.Trust}, apiv1connect.IssuerServiceClient.IssueTicket, request)
+	issuer := e.held.issuer
+	issuer.Address = address
+	response, err := Call(ctx, e.pool, issuer, apiv1connect.IssuerServiceClient.IssueTicket, request)
 	if err != nil {
 		return nil, "", classifyError(err)
 	}

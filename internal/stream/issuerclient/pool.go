@@ -4,15 +4,14 @@ package issuerclient
 import (
 	"context"
 	"crypto/tls"
-	"net/http"
-	"sync/atomic"
+	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
-	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/platform/overload"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
@@ -20,89 +19,81 @@ import (
 const (
 	// MaxAuditTicketsPerRequest bounds the subscriber keys of one IssueAuditTickets call, over all its orders.
 	MaxAuditTicketsPerRequest = 1024
-	// maxResponseSize holds the largest batch of audit tickets, each with its own route.
-	maxResponseSize = 4 << 20
-	// maxRequestsInFlight bounds the requests to one issuer. Without it, a slow issuer accumulates every waiting
-	// subscription's request, answers each after its timeout, and is sent them all again.
-	maxRequestsInFlight = 16
 	// maxIssuerCount bounds the issuers that one pool stays connected to.
 	maxIssuerCount = 256
-	// requestTimeout covers a handshake and a request on a slow path.
-	requestTimeout = 5 * time.Second
-	// subscriberIdleTimeout frees the issuer's connection slot long before the subscriber's next request, epochs later.
-	subscriberIdleTimeout = time.Second
+	// A subscriber's requests to issuers that do not answer are bounded by retryBurst at once, and then one in each retryInterval.
+	retryBurst    = 8
+	retryInterval = time.Second
 )
 
 // Issuer locates and authenticates one issuer.
 type Issuer struct {
 	Address string
 	Trust   Trust
+	// IsRenewal selects a connection and a retry delay apart from those of joins.
+	IsRenewal bool
 }
 
-type issuerConnection struct {
-	client apiv1connect.IssuerServiceClient
-	http   *http.Client
-	slots  chan struct{}
-	// failure is the error of the latest request if the issuer did not answer it, and otherwise nil.
-	failure atomic.Pointer[error]
-}
+// getSponsor returns what all issuers of the sponsor have in common.
+func (i Issuer) getSponsor() Issuer { return Issuer{Trust: i.Trust, IsRenewal: i.IsRenewal} }
 
-// Pool keeps one HTTP/2 connection for each issuer. It is safe for concurrent use.
+// Pool keeps one connection for each issuer. It is safe for concurrent use.
 type Pool struct {
 	dial         transport.DialFunc
 	certificates []tls.Certificate
 	connections  *lru.Cache[Issuer, *issuerConnection]
+	// retryTimes holds, by Issuer.getSponsor, the end of the delay that an overloaded issuer has asked for.
+	retryTimes *lru.Cache[Issuer, time.Time]
+	// budget is nil for a daemon, whose requests follow a schedule.
+	budget *retry.Budget
 }
 
 // NewPool returns an empty pool. An auditor passes its certificate; a subscriber passes none.
 func NewPool(dial transport.DialFunc, certificate ...tls.Certificate) *Pool {
-	// NewWithEvict fails only for a size below 1.
-	connections, _ := lru.NewWithEvict(maxIssuerCount, func(_ Issuer, connection *issuerConnection) {
-		connection.http.CloseIdleConnections()
-	})
-	return &Pool{dial: dial, certificates: certificate, connections: connections}
+	pool := &Pool{dial: dial, certificates: certificate}
+	// Both fail only for a size below 1.
+	pool.connections, _ = lru.NewWithEvict(maxIssuerCount, func(_ Issuer, connection *issuerConnection) { connection.http.CloseIdleConnections() })
+	pool.retryTimes, _ = lru.New[Issuer, time.Time](maxIssuerCount)
+	if len(certificate) == 0 {
+		pool.budget = &retry.Budget{Burst: retryBurst, Interval: retryInterval}
+	}
+	return pool
 }
 
 // Call sends request through method once few others are in flight to the issuer; the timeout starts after that wait.
 // A call that waited behind an unanswered one fails with its error, so that a dead issuer costs all of them one timeout.
+// During a subscriber's retry delay it fails at once, with an error that overload.FindRefusal recognizes.
 func Call[Request, Response any](ctx context.Context, pool *Pool, issuer Issuer,
 	method func(apiv1connect.IssuerServiceClient, context.Context, *Request) (*Response, error), request *Request,
-) (*Response, error) {
+) (response *Response, err error) {
 	connection := pool.getConnection(issuer)
-	earlierFailure := connection.failure.Load()
-	select {
-	case connection.slots <- struct{}{}:
-		defer func() { <-connection.slots }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if failure := connection.failure.Load(); failure != nil && failure != earlierFailure {
-		return nil, *failure
-	}
-	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	response, err := method(connection.client, requestContext, request)
-	if err == nil || connect.IsWireError(err) {
-		connection.failure.Store(nil)
-	} else if ctx.Err() == nil {
-		connection.failure.Store(&err)
-		connection.http.CloseIdleConnections() // The connection may be half open.
-	}
+	err = connection.runRequest(ctx, pool.budget, func() error { return pool.checkRetryDelay(issuer) }, func(ctx context.Context) (err error) {
+		response, err = method(connection.client, ctx, request)
+		if refusal := overload.FindRefusal(err); refusal != nil && pool.budget != nil && refusal.RetryDelay > pool.getRetryDelay(issuer) {
+			pool.retryTimes.Add(issuer.getSponsor(), time.Now().Add(refusal.RetryDelay))
+		}
+		return err
+	})
 	return response, err
+}
+
+func (p *Pool) getRetryDelay(issuer Issuer) time.Duration {
+	retryAt, _ := p.retryTimes.Peek(issuer.getSponsor())
+	return max(0, time.Until(retryAt))
+}
+
+func (p *Pool) checkRetryDelay(issuer Issuer) error {
+	if delay := p.getRetryDelay(issuer); delay > 0 {
+		return fmt.Errorf("an issuer of the sponsor has refused a request: %w", &overload.BusyError{RetryDelay: delay})
+	}
+	return nil
 }
 
 func (p *Pool) getConnection(issuer Issuer) *issuerConnection {
 	if connection, exists := p.connections.Get(issuer); exists {
 		return connection
 	}
-	config := transport.NewClientConfig(issuer.Trust.ServiceKey, p.certificates...)
-	config.VerifyConnection = issuer.Trust.verifyConnection
-	httpClient := transport.NewHTTPClient(p.dial, config)
-	if len(p.certificates) == 0 {
-		httpClient.Transport.(*http.Transport).IdleConnTimeout = subscriberIdleTimeout
-	}
-	connection := &issuerConnection{http: httpClient, slots: make(chan struct{}, maxRequestsInFlight), client: apiv1connect.NewIssuerServiceClient(
-		httpClient, "https://"+issuer.Address, rpc.WithCodec(), rpc.WithResponseLimit(maxResponseSize))}
+	connection := newIssuerConnection(issuer, p.dial, p.certificates)
 	if existing, exists, _ := p.connections.PeekOrAdd(issuer, connection); exists {
 		return existing
 	}

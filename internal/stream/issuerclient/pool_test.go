@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -23,6 +26,7 @@ import (
 // callConcurrently makes 100 calls whose answer takes latency, and returns their first error.
 func callConcurrently(t *testing.T, latency time.Duration) error {
 	pool := NewPool(nil)
+	pool.getConnection(Issuer{Address: "issuer.invalid:1"}).isAnswering.Store(true)
 	var startedCount atomic.Int32
 	var calls errgroup.Group
 	for range 100 {
@@ -66,4 +70,55 @@ func TestTrustAcceptsOnlyThePinnedKeyOrACurrentEndorsement(t *testing.T) {
 	require.ErrorIs(t, verify(otherKey, sponsorKey, otherKey, 4), ErrUntrusted, "a replaced key")
 	require.ErrorIs(t, verify(otherKey, otherKey, otherKey, 6), ErrUntrusted, "a self-endorsed key")
 	require.ErrorIs(t, verify(otherKey, sponsorKey, serviceKey, 6), ErrUntrusted, "a copied endorsement")
+}
+
+// callIssuer returns the result of a call that ends with answer, and whether it was sent.
+func callIssuer(t *testing.T, pool *Pool, issuer Issuer, answer error) (isSent bool, err error) {
+	_, err = Call(t.Context(), pool, issuer, func(apiv1connect.IssuerServiceClient, context.Context, *int) (*int, error) {
+		isSent = true
+		return nil, answer
+	}, nil)
+	return isSent, err
+}
+
+func TestRetryDelayHoldsAllJoinsOfTheSponsorAndNoRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(nil)
+		_, _ = callIssuer(t, pool, Issuer{Address: "first:1"}, &overload.BusyError{RetryDelay: 30 * time.Second})
+		time.Sleep(29 * time.Second)
+		isSent, err := callIssuer(t, pool, Issuer{Address: "second:1"}, nil)
+		require.False(t, isSent)
+		require.Equal(t, time.Second, overload.FindRefusal(err).RetryDelay)
+		for _, other := range []Issuer{{Address: "first:1", IsRenewal: true}, {Address: "other:1", Trust: Trust{ServiceKey: identity.PublicKey{1}}}} {
+			isSent, _ = callIssuer(t, pool, other, nil)
+			require.True(t, isSent)
+		}
+		time.Sleep(time.Second)
+		isSent, _ = callIssuer(t, pool, Issuer{Address: "second:1"}, nil)
+		require.True(t, isSent)
+	})
+}
+
+func TestOnlyUnansweredRequestsSpendTheRetryBudget(t *testing.T) {
+	for answer, expectedDuration := range map[error]time.Duration{nil: 0, net.ErrClosed: (40 - retryBurst) * retryInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, startedAt := NewPool(nil), time.Now()
+			for index := range 40 {
+				isSent, _ := callIssuer(t, pool, Issuer{Address: fmt.Sprint("issuer:", index)}, answer)
+				require.True(t, isSent)
+			}
+			require.Equal(t, expectedDuration, time.Since(startedAt))
+		})
+	}
+}
+
+func TestQueueNoticeExtendsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, startedAt := newIssuerConnection(Issuer{Address: "issuer:1"}, nil, nil), time.Now()
+		ctx, cancel := connection.withTimeout(t.Context())
+		defer cancel()
+		connection.queuedUntil.Store(new(startedAt.Add(18 * time.Second)))
+		<-ctx.Done()
+		require.Equal(t, 18*time.Second+requestTimeout, time.Since(startedAt))
+	})
 }

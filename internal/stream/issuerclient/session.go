@@ -61,6 +61,7 @@ type sessionState struct {
 	stream ticket.Stream
 	// ticket is nil before the first grant.
 	ticket      *apiv1.Ticket
+	renewalPass string
 	homeAddress string
 	addresses   []string
 	// encodedRoute was the stream's route at ledgerTimeMs. Decoded, it would take three times the memory.
@@ -96,7 +97,7 @@ func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
 
 // RequestGrant tries each known issuer once, and returns a grant whose network ID, keys and ticket are well formed, and
 // whose route is no older than the last. An error that matches ErrDenied or ErrUnknownStream is final for this token, and
-// so is ErrUntrusted before the first grant. After any other the caller may retry.
+// so is ErrUntrusted before the first grant. After any other the caller may retry; GetRetryDelay says when.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
 	grant, err := s.exchangeGrant(ctx, token, nil)
 	if errors.Is(err, ErrUnknownStream) && !hasLastRoute(err) && s.state.Load().ticket != nil {
@@ -113,6 +114,7 @@ func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant,
 
 func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute *apiv1.StreamRoute) (*apiv1.Grant, error) {
 	state := s.state.Load()
+	ctx = withRenewalPass(ctx, state.renewalPass)
 	exchange := grantExchange{pool: s.pool, held: state, isTried: map[string]bool{"": true}, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
 		WireVersion: ticket.WireVersion, PreviousTicket: state.ticket, PreviousRoute: previousRoute, Websocket: s.UsesWebSocket,
@@ -138,6 +140,9 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute
 	s.closure.Store(nil)
 	return next.grant, nil
 }
+
+// GetRetryDelay returns the time for which an overloaded issuer of the sponsor has asked this client to send no request.
+func (s *Session) GetRetryDelay() time.Duration { return s.pool.getRetryDelay(s.state.Load().issuer) }
 
 // hasLastRoute reports whether err has the grant of a closed stream, and that is not stale.
 func hasLastRoute(err error) bool {
@@ -190,7 +195,7 @@ func validateGrant(address string, grant *apiv1.Grant) (*validGrant, error) {
 	trust := Trust{ServiceKey: serviceKey, SponsorKey: sponsorKey, MinSerial: serial}
 	encodedRoute, _ := route.MarshalVT() // Decoded fields always marshal.
 	return &validGrant{grant: grant, receivedAt: time.Now(), sessionState: sessionState{
-		issuer: Issuer{Address: address, Trust: trust}, stream: stream, ticket: grant.GetTicket(),
+		issuer: Issuer{Address: address, Trust: trust, IsRenewal: true}, renewalPass: grant.GetRenewalPass(), stream: stream, ticket: grant.GetTicket(),
 		homeAddress: route.GetIssuerAddress(), addresses: route.GetIssuerAddresses(), encodedRoute: encodedRoute, ledgerTimeMs: grant.GetLedgerTimeMs(),
 	}}, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/stream/relay/admission"
@@ -28,8 +27,6 @@ type handshake struct {
 // acceptHandshake never waits for a free slot, because a flood would then fill the kernel's accept queue, where no
 // source can be spared. It fails only when listener is closed.
 func (e *Endpoints) acceptHandshake(listener *net.TCPListener) (*handshake, error) {
-	// Yielding lets the handshakes that wait for a core go first, so that a reconnect storm does not displace them.
-	runtime.Gosched()
 	accepted, err := listener.AcceptTCP()
 	for ; err != nil; accepted, err = listener.AcceptTCP() {
 		if errors.Is(err, net.ErrClosed) {

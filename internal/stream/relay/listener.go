@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -65,7 +66,7 @@ type ListenerConfig struct {
 	// WebSocketTLS holds a certificate that browsers trust. When nil, the WebSocket endpoint serves plain HTTP,
 	// for use behind an HTTPS proxy.
 	WebSocketTLS *tls.Config
-	// MaxHandshakes bounds the connections that have not yet sent their first frame. The default is 2,048.
+	// MaxHandshakes bounds the connections that have not yet sent their first frame. The default is 4,096.
 	MaxHandshakes int
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
@@ -81,6 +82,9 @@ type Endpoints struct {
 	cancel                         context.CancelFunc
 	failedHandshakeCount           atomic.Uint64
 	collector                      prometheus.Collector
+	gate                           *overload.Gate
+	// keyQueue is for publishers and peers, so that a storm of subscribers does not cut the relay off from its streams.
+	subscriberQueue, keyQueue *overload.Queue
 
 	// mutex guards handshakes.
 	mutex      sync.Mutex
@@ -98,7 +102,15 @@ func Listen(config ListenerConfig) (*Endpoints, error) {
 		return nil, fmt.Errorf("relay MaxHandshakes is %d, expected no negative value", config.MaxHandshakes)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	e := &Endpoints{config: config, clients: make(chan *Client), handshakes: admission.NewHandshakes[*handshake](cmp.Or(config.MaxHandshakes, 2048))}
+	gate, err := overload.NewGate()
+	if err != nil {
+		return nil, err
+	}
+	maxHandshakes := cmp.Or(config.MaxHandshakes, 4096)
+	e := &Endpoints{config: config, clients: make(chan *Client), handshakes: admission.NewHandshakes[*handshake](maxHandshakes), gate: gate}
+	// The queues leave room for the handshakes that have started, which new connections would otherwise displace.
+	e.subscriberQueue = gate.NewQueue(overload.QueueLimits{MaxLength: maxHandshakes * 3 / 4, MaxWait: overload.MaxSilentWait})
+	e.keyQueue = gate.NewQueue(overload.QueueLimits{MaxLength: maxHandshakes/8 + 1, MaxWait: overload.MaxSilentWait})
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	if err := e.startServers(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -120,7 +132,7 @@ func (e *Endpoints) startServers() error {
 		}
 		e.startWebSocketServer()
 	}
-	go e.serveTLS(newTLSConfig(certificate))
+	go e.serveTLS(overload.LimitHandshakes(newTLSConfig(certificate), e.selectQueue))
 	collector := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: metricPrefix + "failed_handshakes_total", Help: "Connections that ended before their first frame."},
 		func() float64 { return float64(e.GetFailedHandshakeCount()) })
@@ -165,6 +177,7 @@ func (e *Endpoints) Accept() (*Client, error) {
 // Close also ends the handshakes, but no client that Accept has returned. It always returns nil.
 func (e *Endpoints) Close() error {
 	e.cancel()
+	_ = e.gate.Close()
 	if e.tlsListener != nil {
 		_ = e.tlsListener.Close()
 	}
@@ -192,6 +205,13 @@ func newTLSConfig(certificate tls.Certificate) *tls.Config {
 		return anonymous, nil
 	}
 	return anonymous
+}
+
+func (e *Endpoints) selectQueue(hello *tls.ClientHelloInfo) *overload.Queue {
+	if slices.Contains(hello.SupportedProtos, wire.ClientKeyProtocolName) {
+		return e.keyQueue
+	}
+	return e.subscriberQueue
 }
 
 func (e *Endpoints) serveTLS(config *tls.Config) {

@@ -11,6 +11,7 @@ import (
 	"github.com/coder/websocket"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
@@ -37,7 +38,7 @@ type handshakeKey struct{}
 func (e *Endpoints) startWebSocketServer() {
 	var listener net.Listener = handshakeListener{e.webSocketListener, e}
 	if e.config.WebSocketTLS != nil {
-		listener = tls.NewListener(listener, e.config.WebSocketTLS)
+		listener = tls.NewListener(listener, overload.LimitHandshakes(e.config.WebSocketTLS, e.selectQueue))
 	}
 	e.webSocketServer = &http.Server{
 		Handler:        http.HandlerFunc(upgradeWebSocket),

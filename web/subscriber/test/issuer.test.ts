@@ -3,6 +3,7 @@ import { test, type TestContext } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { AccessError } from "../src/api.js";
 import { IssuerSession } from "../src/driver/issuer.js";
+import { BusyError, IssuerPool } from "../src/driver/issuer_pool.js";
 import { parseOptions } from "../src/driver/options.js";
 import { type IssueTicketRequest, IssueTicketRequestSchema, IssueTicketResponseSchema } from "../src/generated/streamjury/v1/issuer_pb.js";
 import { StreamRouteSchema } from "../src/generated/streamjury/v1/records_pb.js";
@@ -35,10 +36,10 @@ const down: Handler = () => Promise.reject(new TypeError("Failed to fetch"));
 const denying = answerWith(401, `{"code": "unauthenticated", "message": "bad token"}`);
 
 /** Returns a function that requests one session's next grant from two issuers. */
-function openSession(context: TestContext) {
+function openSession(context: TestContext, pool = new IssuerPool()) {
   let handlers: Record<string, Handler> = {};
   context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => handlers[new URL(url).host]!(fromBinary(IssueTicketRequestSchema, init.body as Uint8Array)));
-  const session = new IssuerSession(parseOptions({ issuerUrl: ["https://first", "https://second"], streamName: "quotes" }), subscriberKey);
+  const session = new IssuerSession(parseOptions({ issuerUrl: ["https://first", "https://second"], streamName: "quotes" }), subscriberKey, pool);
   return (first: Handler, second: Handler) => {
     handlers = { first, second };
     return session.requestGrant(new AbortController().signal);
@@ -84,4 +85,22 @@ test("a renewal proves that it comes from the holder of the key", async (context
   let signature: Uint8Array = new Uint8Array();
   await requestGrant((request) => ((signature = request.releaseSignature), grantRoute({ routeVersion: 1n })(request)), down);
   assert.ok(await new PublicKey(subscriberKey.publicKey).verifySignature(encodeRelease(stream, ticket), signature));
+});
+
+test("all subscriptions of a page obey one issuer's retry delay", async (context) => {
+  const pool = new IssuerPool();
+  let requestCount = 0;
+  const busy: Handler = async () => (requestCount++, new Response(`{"code": "unavailable"}`, { status: 503, headers: { "Content-Type": "application/json", "Retry-After": "30" } }));
+  await assert.rejects(openSession(context, pool)(busy, busy), BusyError);
+  await assert.rejects(openSession(context, pool)(busy, busy), /retry in 30 s/);
+  assert.equal(requestCount, 1);
+});
+
+test("issuers that do not answer get a bounded number of requests", async (context) => {
+  const requestGrant = openSession(context);
+  let requestCount = 0;
+  const countedDown: Handler = (request) => (requestCount++, down(request));
+  const startedAt = performance.now();
+  for (let index = 0; index < 100; index++) await assert.rejects(requestGrant(countedDown, countedDown), /Failed to fetch/);
+  assert.ok(requestCount <= 2 + 8 + (performance.now() - startedAt) / 1000, `${requestCount} requests`);
 });

@@ -158,7 +158,7 @@ export class GrantKeeper {
     const grant = this.current?.grant;
     let limit = grant ? Math.max(grant.epochLength / 4, second) : maxUrgentGrantInterval;
     if (grant && this.refresh === "urgent") limit = Math.min(Math.max(grant.epochLength / 20, second), maxUrgentGrantInterval);
-    const earliest = this.answeredAt + getBackoff(minGrantInterval, this.attemptCount, limit) * (1 - Math.random() / 2);
+    const earliest = Math.max(this.answeredAt + getBackoff(minGrantInterval, this.attemptCount, limit) * (1 - Math.random() / 2), this.issuer.retryAt);
     this.renewalTimer.schedule(grant && !this.refresh ? Math.max(earliest, grant.renewAt) : earliest);
   }
 }

@@ -6,13 +6,14 @@ import { AccessError } from "../api.js";
 import { type Grant as GrantMessage, GrantSchema, IssuerService, type IssueTicketRequest, type IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
 import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
 import type { WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
-import { second } from "../time.js";
+import { second, type Time } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
 import type { SubscriberKey } from "../wire/identity.js";
 import { encodeRelease, encodeWithholdingReceipt } from "../wire/ticket.js";
 import { applyTimeout, getTime } from "./clock.js";
 import { convertToError, joinErrors, wrapError } from "./errors.js";
 import { Grant } from "./grant.js";
+import { BusyError, pageIssuerPool } from "./issuer_pool.js";
 import type { Settings } from "./options.js";
 import { isOlderRoute, replaceOutdatedRoute } from "./route_age.js";
 import { authenticateGrant, createTrust, type Trust } from "./trust.js";
@@ -25,6 +26,7 @@ const maxComparedIssuers = 3;
 /** Bounds the time for which a silent issuer delays a stale grant. */
 const comparisonTimeoutMs = requestTimeoutMs / 2;
 const tokenTimeout = 15 * second;
+const renewalPassHeader = "Streamjury-Renewal-Pass";
 const maxStreamId = 2 ** 32 - 1;
 
 interface Issuer {
@@ -76,7 +78,7 @@ async function fetchFromIssuer(input: RequestInfo | URL, init?: RequestInit): Pr
   if (response.ok) return response;
   const body: { code?: unknown } | null = await response.clone().json().catch(() => null);
   if (typeof body?.code === "string" && codeFromString(body.code) !== undefined) return response;
-  throw new ConnectError(`HTTP ${response.status} that is no answer of an issuer`, Code.Unavailable);
+  throw new ConnectError(`HTTP ${response.status} that is no answer of an issuer`, Code.Unknown);
 }
 
 function createIssuer(url: string): Issuer {
@@ -96,9 +98,19 @@ export class IssuerSession {
   constructor(
     private readonly settings: Settings,
     private readonly key: SubscriberKey,
+    private readonly pool = pageIssuerPool,
   ) {
     this.issuers = settings.issuerUrls.map(createIssuer);
     this.trust = settings.pinnedKey && createTrust(settings.pinnedKey, settings.minSerial);
+  }
+
+  /** The end of the delay that an overloaded issuer has asked of this page. */
+  get retryAt(): Time {
+    return this.pool.getRetryTime(this.retryGroup);
+  }
+
+  private get retryGroup(): string {
+    return [this.latest ? "renewal" : "join", ...[...this.settings.issuerUrls].sort()].join(" ");
   }
 
   /** Tries each issuer, and returns a grant whose route is no older than the last. */
@@ -148,14 +160,14 @@ export class IssuerSession {
   /** A redirect names an address that a page cannot use, so this tries each URL, and then those that redirected with refusesRedirect. */
   private async requestFromAny(request: Request, failures: Map<Issuer, Error>, signal: AbortSignal): Promise<Offer> {
     const issuers = new Set(this.latest ? [this.latest.issuer, ...this.issuers] : this.issuers);
-    const attempts = [...issuers].map((issuer) => ({ issuer, refusesRedirect: false }));
+    const attempts = this.pool.rankIssuers([...issuers]).map((issuer) => ({ issuer, refusesRedirect: false }));
     const listFailures = (reason: AccessError["reason"]) => [...failures.values()].filter((failure) => hasReason(failure, reason));
     for (const { issuer, refusesRedirect } of attempts) {
       const answer = await this.callIssuer(issuer, { ...request, refusesRedirect }, signal);
       if (answer === "redirect") attempts.push({ issuer, refusesRedirect: true });
       else if (!(answer instanceof Error)) return answer;
       else failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
-      if (answer instanceof Error && isClosure(answer)) throw answer;
+      if (answer instanceof BusyError || (answer instanceof Error && isClosure(answer))) throw answer;
       if (listFailures("denied").length > maxComparedIssuers) break;
     }
     const untrusted = listFailures("untrusted");
@@ -179,7 +191,9 @@ export class IssuerSession {
 
   private async callIssuer(issuer: Issuer, request: Request, signal: AbortSignal, timeoutMs = requestTimeoutMs): Promise<Offer | Error | "redirect"> {
     try {
-      const { outcome } = await issuer.client.issueTicket(request, { signal, timeoutMs });
+      const pass = this.latest?.grant.message.renewalPass;
+      const options = { signal, timeoutMs, headers: new Headers(pass ? [[renewalPassHeader, pass]] : []) };
+      const { outcome } = await this.pool.sendRequest(this.retryGroup, issuer.url, () => issuer.client.issueTicket(request, options));
       if (outcome.case === "grant") return await this.verifyGrant(issuer, outcome.value);
       if (request.refusesRedirect) throw new Error("the response has no grant");
       return "redirect";
@@ -241,7 +255,7 @@ export class IssuerSession {
   }
 
   private classifyFailure(issuer: Issuer, cause: unknown): Error {
-    if (cause instanceof AccessError) return cause;
+    if (cause instanceof AccessError || cause instanceof BusyError) return cause;
     const { code, rawMessage } = ConnectError.from(cause);
     const message = `ticket for stream ${JSON.stringify(this.settings.streamName)}: ${rawMessage}`;
     if (code === Code.Unauthenticated || code === Code.PermissionDenied) return new AccessError("denied", message);

@@ -1,0 +1,234 @@
+// Package overload starts a server's handshakes and requests only as fast as the process finishes them. The others wait
+// in bounded queues, or are refused with a retry delay before they have cost any cryptography.
+package overload
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// roundSize is the number of callers that start between two polls of the network. It amortizes the poll.
+	roundSize = 16
+	// sourceShareDivisor lets one source hold this fraction of a queue's free entries, so that the last ones go to
+	// sources that have none.
+	sourceShareDivisor = 16
+	// minRetryDelay is the resolution of the Retry-After header.
+	minRetryDelay = time.Second
+	// MaxRetryDelay bounds what a server asks for, and what a client obeys.
+	MaxRetryDelay = time.Minute
+	// intervalSampleCount is the number of rounds over which Gate.interval is a moving average.
+	intervalSampleCount = 8
+)
+
+// BusyError is a refusal after which the caller should wait for RetryDelay.
+type BusyError struct{ RetryDelay time.Duration }
+
+func (e *BusyError) Error() string {
+	return fmt.Sprintf("the server is overloaded; retry in %s", e.RetryDelay.Round(time.Second))
+}
+
+// Gate admits callers in rounds. A round starts only when the goroutines that were runnable before it have run, so
+// no caller holds a slot, and neither a slow client nor a blocked handler delays another. It is safe for concurrent use.
+type Gate struct {
+	// waitForScheduler returns once earlier work has run.
+	waitForScheduler func()
+	pipe             [2]*os.File
+
+	mutex  sync.Mutex
+	queues []*Queue
+	// freeCount callers may still start in this round. It is 0 while isDispatching.
+	freeCount     int
+	isDispatching bool
+	// interval is the mean time between two admissions while callers wait.
+	interval time.Duration
+}
+
+// NewGate returns a Gate without queues.
+func NewGate() (*Gate, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("create the overload gate's pipe: %w", err)
+	}
+	// runtime.Gosched would keep the run queue busy, and the runtime then polls sockets only every 10 ms. A goroutine that
+	// waits for a pipe resumes in line with the sockets. After Close the errors make it return at once.
+	waitForScheduler := func() {
+		go func() { _, _ = writer.Write([]byte{0}) }()
+		_, _ = reader.Read(make([]byte, 1))
+	}
+	return &Gate{waitForScheduler: waitForScheduler, pipe: [2]*os.File{reader, writer}, freeCount: roundSize}, nil
+}
+
+// Close admits every present and later caller.
+func (g *Gate) Close() error { return errors.Join(g.pipe[0].Close(), g.pipe[1].Close()) }
+
+// QueueLimits configure a Queue.
+type QueueLimits struct {
+	MaxLength int
+	// MaxWait must leave the caller time for the answer within its timeout.
+	MaxWait time.Duration
+	// IsUrgent gives the queue one turn for each of its sources, where another has one in all.
+	IsUrgent bool
+}
+
+// Queue is one class of a Gate's callers, in the order of arrival. The queues take turns, so none can starve another.
+type Queue struct {
+	gate   *Gate
+	limits QueueLimits
+
+	// gate.mutex guards the remaining fields. waiters holds *waiter values.
+	waiters list.List
+	sources map[Source]*sourceState
+	retries retrySchedule
+}
+
+type sourceState struct {
+	waiterCount int
+	// retries schedules the callers beyond the source's share, which must not postpone those of other sources.
+	retries retrySchedule
+}
+
+type waiter struct {
+	source       Source
+	admitted     chan struct{}
+	expectedWait time.Duration
+	// element is nil once the waiter has left the queue.
+	element *list.Element
+}
+
+// retrySchedule spreads the refused callers over the time that serving them takes.
+type retrySchedule struct{ lastRetryAt time.Time }
+
+// scheduleRetry assumes twice the measured rate, because the refusals themselves lower that. An early retry only waits in the queue.
+func (s *retrySchedule) scheduleRetry(interval time.Duration) *BusyError {
+	now := time.Now()
+	delay := min(max(s.lastRetryAt.Sub(now)+interval/2, minRetryDelay), MaxRetryDelay)
+	s.lastRetryAt = now.Add(delay)
+	return &BusyError{delay}
+}
+
+// NewQueue adds a queue to the gate.
+func (g *Gate) NewQueue(limits QueueLimits) *Queue {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	queue := &Queue{gate: g, limits: limits, sources: map[Source]*sourceState{}}
+	g.queues = append(g.queues, queue)
+	return queue
+}
+
+// WaitForTurn returns nil when the caller may start, a *BusyError, or the error of ctx.
+func (q *Queue) WaitForTurn(ctx context.Context, source Source) error {
+	waiting, err := q.addWaiter(source)
+	if waiting == nil {
+		return errors.Join(err, ctx.Err())
+	}
+	return q.awaitAdmission(ctx, waiting)
+}
+
+// addWaiter returns neither result if the caller may start at once.
+func (q *Queue) addWaiter(source Source) (*waiter, error) {
+	g := q.gate
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	freeLength, state := q.limits.MaxLength-q.waiters.Len(), q.sources[source]
+	switch {
+	case g.freeCount > 0:
+		g.freeCount--
+		return nil, nil
+	case freeLength <= 0:
+		return nil, q.retries.scheduleRetry(g.interval)
+	case state != nil && source.isLimited() && state.waiterCount*sourceShareDivisor >= freeLength:
+		return nil, state.retries.scheduleRetry(g.interval)
+	case state == nil:
+		state = new(sourceState)
+		q.sources[source] = state
+	}
+	state.waiterCount++
+	added := &waiter{source: source, admitted: make(chan struct{}), expectedWait: time.Duration(q.waiters.Len()) * g.interval}
+	added.element = q.waiters.PushBack(added)
+	if !g.isDispatching {
+		g.isDispatching = true
+		go g.dispatchRounds()
+	}
+	return added, nil
+}
+
+func (q *Queue) awaitAdmission(ctx context.Context, waiting *waiter) error {
+	timer := time.NewTimer(q.limits.MaxWait)
+	defer timer.Stop()
+	select {
+	case <-waiting.admitted:
+		return ctx.Err()
+	case <-ctx.Done():
+	case <-timer.C:
+	}
+	q.gate.mutex.Lock()
+	defer q.gate.mutex.Unlock()
+	if waiting.element != nil {
+		q.removeWaiterLocked(waiting)
+		if ctx.Err() == nil {
+			return q.retries.scheduleRetry(q.gate.interval)
+		}
+	}
+	return ctx.Err()
+}
+
+func (q *Queue) removeWaiterLocked(removed *waiter) {
+	q.waiters.Remove(removed.element)
+	removed.element = nil
+	state := q.sources[removed.source]
+	if state.waiterCount--; state.waiterCount == 0 {
+		delete(q.sources, removed.source)
+	}
+}
+
+// admitTurnLocked returns the number of callers that it has admitted.
+func (q *Queue) admitTurnLocked() int {
+	count := min(1, q.waiters.Len())
+	if q.limits.IsUrgent {
+		count = len(q.sources)
+		if unlimited := q.sources[Source{}]; unlimited != nil {
+			count += unlimited.waiterCount - 1
+		}
+		count = min(count, roundSize)
+	}
+	for range count {
+		first := q.waiters.Front().Value.(*waiter)
+		q.removeWaiterLocked(first)
+		close(first.admitted)
+	}
+	return count
+}
+
+func (g *Gate) dispatchRounds() {
+	for admittedCount := 0; ; {
+		startedAt := time.Now()
+		g.waitForScheduler()
+		g.mutex.Lock()
+		if admittedCount >= roundSize {
+			g.interval += (time.Since(startedAt)/time.Duration(admittedCount) - g.interval) / intervalSampleCount
+		}
+		if admittedCount = g.admitRoundLocked(); admittedCount < roundSize {
+			g.freeCount, g.isDispatching = roundSize-admittedCount, false
+			g.mutex.Unlock()
+			return
+		}
+		g.mutex.Unlock()
+	}
+}
+
+// admitRoundLocked returns less than roundSize only if it has emptied every queue.
+func (g *Gate) admitRoundLocked() (admittedCount int) {
+	for previousCount := -1; admittedCount > previousCount && admittedCount < roundSize; {
+		previousCount = admittedCount
+		for _, queue := range g.queues {
+			admittedCount += queue.admitTurnLocked()
+		}
+	}
+	return admittedCount
+}

@@ -1,0 +1,102 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newSteppedGate returns a saturated gate, and a function that runs one of its rounds.
+func newSteppedGate(t *testing.T) (*Gate, func()) {
+	rounds := make(chan struct{})
+	t.Cleanup(func() { close(rounds) })
+	return &Gate{waitForScheduler: func() { <-rounds }}, func() { rounds <- struct{}{}; synctest.Wait() }
+}
+
+// startCallers returns a channel that gets each caller's result.
+func startCallers(ctx context.Context, queue *Queue, count int, getSource func(index int) Source) chan error {
+	results := make(chan error, count)
+	for index := range count {
+		go func() { results <- queue.WaitForTurn(ctx, getSource(index)) }()
+		synctest.Wait()
+	}
+	return results
+}
+
+func getOwnSource(index int) Source { return NewNamedSource(fmt.Sprint(index)) }
+
+func TestRenewalsPassAStormOfJoinsWithoutStarvingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, runRound := newSteppedGate(t)
+		joins := startCallers(t.Context(), gate.NewQueue(QueueLimits{MaxLength: 1000, MaxWait: time.Minute}), 1000, getOwnSource)
+		renewals := startCallers(t.Context(), gate.NewQueue(QueueLimits{MaxLength: 1000, MaxWait: time.Minute, IsUrgent: true}), 3*roundSize, getOwnSource)
+		for range 3 {
+			runRound()
+		}
+		require.Len(t, renewals, 3*roundSize)
+		require.Len(t, joins, 3)
+	})
+}
+
+func TestOneSourceTakesNeitherAQueueNorAllTurns(t *testing.T) {
+	for _, addressFormat := range []string{"192.0.2.1:%d", "[2001:db8::%x]:1"} {
+		synctest.Test(t, func(t *testing.T) {
+			gate, runRound := newSteppedGate(t)
+			limits := QueueLimits{MaxLength: 170, MaxWait: time.Minute}
+			handshakes := startCallers(t.Context(), gate.NewQueue(limits), 100, getOwnSource)
+			limits.IsUrgent = true
+			requests := gate.NewQueue(limits)
+			flood := startCallers(t.Context(), requests, 200, func(index int) Source { return NewAddressSource(fmt.Sprintf(addressFormat, index)) })
+			require.Len(t, flood, 190, "refused")
+			runRound()
+			require.Len(t, handshakes, roundSize/2)
+			require.Empty(t, startCallers(t.Context(), requests, 100, getOwnSource), "refused")
+		})
+	}
+}
+
+func TestRefusedCallersReturnAtTwiceTheServiceRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, runRound := newSteppedGate(t)
+		queue := gate.NewQueue(QueueLimits{MaxLength: 100 * roundSize, MaxWait: time.Hour})
+		startCallers(t.Context(), queue, 100*roundSize, getOwnSource)
+		for range 50 {
+			time.Sleep(roundSize * 10 * time.Millisecond)
+			runRound()
+		}
+		refusals := startCallers(t.Context(), queue, 50*roundSize+2000, getOwnSource)
+		require.Len(t, refusals, 2000)
+		var last *BusyError
+		for range 2000 {
+			require.ErrorAs(t, <-refusals, &last)
+		}
+		require.InDelta(t, (minRetryDelay + 2000*5*time.Millisecond).Seconds(), last.RetryDelay.Seconds(), 0.1)
+	})
+}
+
+func TestCallersThatLeaveOrWaitTooLongTakeNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, runRound := newSteppedGate(t)
+		queue := gate.NewQueue(QueueLimits{MaxLength: 100, MaxWait: time.Second})
+		late := startCallers(t.Context(), queue, 40, getOwnSource)
+		time.Sleep(time.Second / 2)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancelled := startCallers(ctx, queue, 40, getOwnSource)
+		served := startCallers(t.Context(), queue, roundSize, func(int) Source { return Source{} })
+		cancel()
+		time.Sleep(time.Second / 2)
+		synctest.Wait()
+		runRound()
+		require.ErrorIs(t, <-cancelled, context.Canceled)
+		_, isBusy := errors.AsType[*BusyError](<-late)
+		require.True(t, isBusy)
+		require.Len(t, served, roundSize)
+		require.NoError(t, <-served)
+		require.Empty(t, queue.sources)
+	})
+}

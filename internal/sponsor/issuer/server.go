@@ -1,0 +1,80 @@
+package issuer
+
+import (
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/platform/overload"
+	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
+)
+
+const (
+	// MaxConnections bounds each of an issuer's listeners.
+	MaxConnections = 16_000
+	// maxRequestBytes holds the largest request for audit tickets.
+	maxRequestBytes = 64 << 10
+	// maxQueuedJoins leaves a quarter of MaxConnections to the other queues, and to the clients that are being served.
+	maxQueuedJoins = MaxConnections * 3 / 4
+	// maxJoinWait bounds the failover from an issuer whose host stops while a join waits.
+	maxJoinWait = 20 * time.Second
+	// maxQueuedCallers bounds each other queue. It is about what one core serves in overload.MaxSilentWait.
+	maxQueuedCallers = 1024
+)
+
+// Server serves the IssuerService under a transport.HTTPServer. Joins, renewals, and the relays and the sponsor's daemons
+// wait in separate queues, so a storm of one class delays no other.
+type Server struct {
+	Handler http.Handler
+
+	issuer *Issuer
+	// joinHandshakes is for clients that read notices, and silentHandshakes for the others, such as browsers.
+	joinHandshakes, silentHandshakes, keyHandshakes *overload.Queue
+	joinRequests, keyRequests                       *overload.Queue
+	// renewals has both handshakes and requests.
+	renewals *overload.Queue
+}
+
+// NewServer adds the server's queues to gate.
+func (i *Issuer) NewServer(gate *overload.Gate) *Server {
+	ordinary := overload.QueueLimits{MaxLength: maxQueuedCallers, MaxWait: overload.MaxSilentWait}
+	urgent := overload.QueueLimits{MaxLength: maxQueuedCallers, MaxWait: overload.MaxSilentWait, IsUrgent: true}
+	s := &Server{
+		issuer: i, renewals: gate.NewQueue(urgent), keyRequests: gate.NewQueue(urgent), joinRequests: gate.NewQueue(urgent),
+		keyHandshakes: gate.NewQueue(ordinary), silentHandshakes: gate.NewQueue(ordinary),
+		joinHandshakes: gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedJoins, MaxWait: maxJoinWait}),
+	}
+	_, handler := apiv1connect.NewIssuerServiceHandler(i, rpc.WithCodec(), rpc.WithRequestLimit(maxRequestBytes))
+	s.Handler = overload.LimitRequests(handler, s.selectRequestQueue)
+	return s
+}
+
+// LimitHandshakes returns the configuration for a listener of the server.
+func (s *Server) LimitHandshakes(config *tls.Config) *tls.Config {
+	return overload.LimitHandshakes(config, func(hello *tls.ClientHelloInfo) *overload.Queue {
+		switch names := hello.SupportedProtos; {
+		case slices.Contains(names, issuerclient.ClientKeyProtocolName):
+			return s.keyHandshakes
+		case len(names) > 0 && s.issuer.hasher.isRenewalPass(names[0], s.issuer.getTime()):
+			return s.renewals
+		case slices.Contains(names, overload.NoticeProtocolName):
+			return s.joinHandshakes
+		}
+		return s.silentHandshakes
+	})
+}
+
+func (s *Server) selectRequestQueue(request *http.Request) (*overload.Queue, overload.Source) {
+	i := s.issuer
+	if key, err := transport.GetCallerKey(request.Context()); err == nil && (key == i.config.ServiceKey.Public() || i.auditors.isListed(key)) {
+		return s.keyRequests, overload.NewNamedSource(string(key[:]))
+	}
+	if i.hasher.isRenewalPass(request.Header.Get(issuerclient.RenewalPassHeader), i.getTime()) {
+		return s.renewals, overload.NewAddressSource(request.RemoteAddr)
+	}
+	return s.joinRequests, overload.NewAddressSource(request.RemoteAddr)
+}
