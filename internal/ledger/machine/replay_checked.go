@@ -58,6 +58,11 @@ func (m *Machine) replayProposal(proposal Proposal, record []byte, allowsLineage
 	if proposal.Message.GetStartLineage() != nil && !allowsLineages {
 		return applied, fmt.Errorf("%w: it starts a lineage within one", ErrForged)
 	}
+	if seal := proposal.Message.GetSealRound(); seal != nil {
+		if err := m.CheckSealWindows(seal); err != nil {
+			return applied, err
+		}
+	}
 	if applied = m.ApplyRecorded(proposal.Entry, record); applied.Ignored == nil && !bytes.Equal(applied.Record, record) {
 		return applied, errors.New("it has another outcome than this release computes")
 	}

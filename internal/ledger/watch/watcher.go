@@ -47,7 +47,7 @@ func (h *Hub) Open(request *apiv1.WatchRequest) (*Watcher, error) {
 	if filter.GetShardIndex() >= max(filter.GetShardCount(), 1) {
 		return nil, fmt.Errorf("filter.shard_index is %d, expected less than shard_count %d", filter.ShardIndex, filter.ShardCount)
 	}
-	watcher := &Watcher{hub: h, filter: filter, woken: make(chan struct{}, 1), interrupted: request.GetInterruptedUpdates()}
+	watcher := &Watcher{hub: h, filter: filter, woken: make(chan struct{}, 1), interrupted: slices.Clone(request.GetInterruptedUpdates())}
 	watcher.version, watcher.time = request.GetKnownVersion(), protocol.Timestamp(request.GetKnownTimeMs())
 	if filter.GetRole() != nil {
 		var err error
