@@ -48,6 +48,7 @@ type rootCommand struct {
 	Subscribe subscribeCommand `cmd:"" help:"Print a stream's messages, one on each line."`
 	Gateway   gatewayCommand   `cmd:"" help:"Publish and subscribe for other programs, over NATS, MQTT and HTTP."`
 	Status    statusCommand    `cmd:"" help:"Show the network's status."`
+	Events    eventsCommand    `cmd:"" help:"Print verdicts and settlements as they happen, one JSON object on each line."`
 	Dashboard dashboardCommand `cmd:"" help:"Serve a read-only web view of the network."`
 
 	Stream  streamCommands  `cmd:"" help:"Create, fund and inspect streams."`

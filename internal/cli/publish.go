@@ -19,7 +19,11 @@ type publishCommand struct {
 	dataDirectoryFlag
 	Subject      string `xor:"subject" placeholder:"SUBJECT" help:"Subject of every message, such as eq.AAPL."`
 	WithSubjects bool   `xor:"subject" help:"Each line is a subject, one space or tab, and the payload."`
-	Stream       string `arg:"" help:"Name of the stream."`
+	// MonitorAddress is no setting, because a sponsor's file may have the monitor_address of its daemon.
+	MonitorAddress string `placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. By default there is none."`
+	Stream         string `arg:"" help:"Name of the stream."`
+
+	progress publishProgress
 }
 
 // Validate is called by kong.
@@ -28,9 +32,22 @@ func (c *publishCommand) Validate() error { return wire.ValidateSubject(c.Subjec
 // Run succeeds only when a majority of the stream's relays has confirmed every line that it read.
 func (c *publishCommand) Run(s *session) error {
 	signal.Ignore(syscall.SIGPIPE) // A closed log must not discard the lines that were read.
+	// The bind precedes the takeover of the stream, which a mistyped address must not cause.
+	listener, err := listenOn("monitor-address", c.MonitorAddress)
+	if err != nil {
+		return err
+	}
+	var health *publishMonitor
+	if listener != nil {
+		health = startPublishMonitor(s, listener)
+		defer health.stop()
+	}
 	sender, err := c.openPublisher(s)
 	if err != nil {
 		return err
+	}
+	if health != nil {
+		health.trackProgress(&c.progress, c.Stream, sender.Flush)
 	}
 	maxLineSize := publisher.MaxPayloadSize
 	if c.WithSubjects {
@@ -63,8 +80,11 @@ func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, i
 				defer startTimeout().Stop()
 			}
 			subject, payload := c.splitLine(line)
+			c.progress.recordRead()
 			_, err := sender.PublishWithSubject(ctx, streamID, subject, payload)
-			if errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject) {
+			if err == nil {
+				c.progress.recordQueued()
+			} else if errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject) {
 				return usageError{err}
 			}
 			return err

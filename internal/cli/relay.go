@@ -16,8 +16,10 @@ const recentCaseCount = 10
 
 type relayCommands struct {
 	Run         relayRunCommand         `cmd:"" help:"Run a relay. It needs only the node key."`
+	Check       relayCheckCommand       `cmd:"" help:"Test the running relay's address, handshake rate, limit of open files and clock. Run it on the relay's host; it loads the relay for a second."`
+	Forecast    relayForecastCommand    `cmd:"" help:"Estimate the pay of new relays, by running the ledger's assignment on the present streams and stakes."`
 	Proof       relayProofCommand       `cmd:"" help:"Print the node key's consent to be bonded by an owner."`
-	Join        relayJoinCommand        `cmd:"" help:"Bond a stake for a node, with the owner key."`
+	Join        relayJoinCommand        `cmd:"" help:"Bond a stake for a running relay, with the owner key."`
 	AddStake    relayAddStakeCommand    `cmd:"" help:"Bond more stake."`
 	ReduceStake relayReduceStakeCommand `cmd:"" help:"Unbond a part of the stake. It returns to the owner's account by itself."`
 	ReplaceKey  relayReplaceKeyCommand  `cmd:"" help:"Replace the node key, with the owner key. The relay keeps its ID, stake and streams."`

@@ -8,50 +8,32 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/ledger/figures"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 type relayEarningsCommand struct {
-	relaySelector
+	fleetSelector
 	periodFlags
 	listFlags
-	Owner    identity.PublicKey `placeholder:"PUBLIC_KEY" help:"List every relay of this owner."`
-	ByStream bool               `help:"List one line for each stream, fee and deduction of each epoch."`
+	ByStream bool `help:"List one line for each stream, fee and deduction of each epoch."`
 }
 
 func (c *relayEarningsCommand) Run(s *session) error {
-	if c.Owner != (identity.PublicKey{}) && c.RelayID != 0 {
-		return newUsageError("--owner lists every relay of an owner, and --relay-id only one: pass only one of them")
+	relays, err := c.listRelays(s)
+	if err != nil {
+		return err
 	}
 	_, epochs, err := c.resolvePeriod(s)
 	if err != nil {
 		return err
 	}
-	earnings := func(yield func(*apiv1.Earning, error) bool) {
-		for relay, err := range c.listRelays(s) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			request := &apiv1.ListEarningsRequest{RelayId: relay.Id, Epochs: epochs, IncludeStreams: c.ByStream, IncludeUnpaid: true}
-			for earning, err := range listItems(s, (*client.Client).ListEarnings, request, (*apiv1.ListEarningsResponse).GetEarnings) {
-				if !yield(earning, err) {
-					return
-				}
-			}
-		}
-	}
+	earnings := concatenateItems(relays, func(relay *apiv1.Relay) iter.Seq2[*apiv1.Earning, error] {
+		request := &apiv1.ListEarningsRequest{RelayId: relay.Id, Epochs: epochs, IncludeStreams: c.ByStream, IncludeUnpaid: true}
+		return listItems(s, (*client.Client).ListEarnings, request, (*apiv1.ListEarningsResponse).GetEarnings)
+	})
 	if c.ByStream {
 		return c.printList(s, expandItems(earnings, itemizeEarning))
 	}
 	return c.printList(s, expandItems(earnings, describeEarning))
-}
-
-func (c *relayEarningsCommand) listRelays(s *session) iter.Seq2[*apiv1.Relay, error] {
-	if c.Owner == (identity.PublicKey{}) {
-		return func(yield func(*apiv1.Relay, error) bool) { yield(c.findRelay(s)) }
-	}
-	return listItems(s, (*client.Client).ListRelays, &apiv1.ListRelaysRequest{OwnerKey: c.Owner.Bytes()}, (*apiv1.ListRelaysResponse).GetRelays)
 }
 
 func describeEarning(earning *apiv1.Earning) []output.Record {

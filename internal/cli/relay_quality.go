@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"iter"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/output"
@@ -8,7 +10,7 @@ import (
 )
 
 type relayQualityCommand struct {
-	relaySelector
+	fleetSelector
 	periodFlags
 	listFlags
 	All        bool `help:"List every relay. The default period is then the last three epochs."`
@@ -16,27 +18,21 @@ type relayQualityCommand struct {
 }
 
 func (c *relayQualityCommand) Run(s *session) error {
-	if c.All && c.RelayID != 0 {
-		return newUsageError("--all lists every relay, and --relay-id only one: pass only one of them")
+	if c.All && (c.RelayID != 0 || c.hasOwner()) {
+		return newUsageError("--all lists every relay, so it excludes --relay-id and --owner")
 	}
 	requests, err := c.buildRequests(s)
 	if err != nil {
 		return err
 	}
-	return c.printList(s, func(yield func(output.Record, error) bool) {
-		for _, request := range requests {
-			if c.Complaints {
-				request.Assessments = []apiv1.QualityAssessment{
-					apiv1.QualityAssessment_QUALITY_ASSESSMENT_COMPLAINTS, apiv1.QualityAssessment_QUALITY_ASSESSMENT_DISPUTED,
-				}
-			}
-			for record, err := range listRecords(s, (*client.Client).ListRelayQuality, request, (*apiv1.ListRelayQualityResponse).GetQualities, describeQuality) {
-				if !yield(record, err) {
-					return
-				}
+	return c.printList(s, concatenateItems(requests, func(request *apiv1.ListRelayQualityRequest) iter.Seq2[output.Record, error] {
+		if c.Complaints {
+			request.Assessments = []apiv1.QualityAssessment{
+				apiv1.QualityAssessment_QUALITY_ASSESSMENT_COMPLAINTS, apiv1.QualityAssessment_QUALITY_ASSESSMENT_DISPUTED,
 			}
 		}
-	})
+		return listRecords(s, (*client.Client).ListRelayQuality, request, (*apiv1.ListRelayQualityResponse).GetQualities, describeQuality)
+	}))
 }
 
 func (c *relayQualityCommand) buildRequests(s *session) (requests []*apiv1.ListRelayQualityRequest, err error) {
@@ -45,8 +41,11 @@ func (c *relayQualityCommand) buildRequests(s *session) (requests []*apiv1.ListR
 		return nil, err
 	}
 	if !c.All {
-		selected, err := c.findRelay(s)
-		return []*apiv1.ListRelayQualityRequest{{RelayId: selected.GetId(), Epochs: epochs}}, err
+		relays, err := c.listRelays(s)
+		for _, selected := range relays {
+			requests = append(requests, &apiv1.ListRelayQualityRequest{RelayId: selected.GetId(), Epochs: epochs})
+		}
+		return requests, err
 	}
 	network, err := s.getNetwork()
 	first, last := epochs.FirstEpoch, network.GetStatus().GetSettledEpoch()

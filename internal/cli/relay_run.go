@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -17,16 +16,20 @@ import (
 )
 
 const (
-	statisticsPath    = "/statistics"
-	maxStatisticsSize = 1 << 20
-	defaultHistoryMiB = 256
+	statisticsPath          = "/statistics"
+	maxMonitorResponseBytes = 1 << 20
+	defaultHistoryMiB       = 256
 )
+
+type relayListenFlag struct {
+	ListenAddress string `env:"STREAMJURY_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for publishers, stream peers and subscribers."`
+}
 
 type relayRunCommand struct {
 	nodeKeyFlag
 	dataDirectoryFlag
 	monitorFlag
-	ListenAddress        string `env:"STREAMJURY_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for publishers, stream peers and subscribers."`
+	relayListenFlag
 	BrowserListenAddress string `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
 	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
 	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Size of the retained batches of all streams. They take up to 1.5 times as much memory. The default is 256."`
@@ -93,21 +96,9 @@ type relayStatistics struct {
 type relayStatisticsCommand struct{ monitorFlag }
 
 func (c *relayStatisticsCommand) Run(s *session) error {
-	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
-	defer cancel()
-	address := cmp.Or(c.MonitorAddress, relayMonitorAddress)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+statisticsPath, nil)
-	if err != nil {
-		return newUsageError("--monitor-address: %w", err)
-	}
-	response, err := new(http.Transport).RoundTrip(request)
-	if err != nil {
-		return fmt.Errorf("no relay answers at monitor_address %s: %w", address, err)
-	}
-	defer response.Body.Close()
 	var statistics relayStatistics
-	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxStatisticsSize)).Decode(&statistics) != nil {
-		return fmt.Errorf("monitor_address %s answered %q; the daemon there is no relay, or is not ready", address, response.Status)
+	if err := c.queryRelayMonitor(s, statisticsPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&statistics) }); err != nil {
+		return err
 	}
 	return s.printRecord(output.NewRecord("stream_count", statistics.StreamCount).
 		Add("stalled_stream_count", statistics.StalledStreamCount).

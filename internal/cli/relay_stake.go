@@ -3,88 +3,15 @@ package cli
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/netip"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
-
-type relayProofCommand struct {
-	nodeKeyFlag
-	Owner identity.PublicKey `required:"" placeholder:"PUBLIC_KEY" help:"Public key that will own the stake."`
-}
-
-// Run prints the node's public key followed by its signature. The proof is no secret and serves only that owner.
-func (c *relayProofCommand) Run(s *session) error {
-	initial, err := s.loadGenesis()
-	if err != nil {
-		return err
-	}
-	key, err := c.loadNodeKey()
-	if err != nil {
-		return err
-	}
-	signature := transaction.SignJoinProof(key, genesis.GetNetworkID(initial), c.Owner)
-	return s.printValue("proof", key.Public().String()+hex.EncodeToString(signature))
-}
-
-type nodeProofFlag struct {
-	Proof string `required:"" help:"Output of 'relay proof' on the node."`
-}
-
-func (f nodeProofFlag) parseProof() (nodeKey, signature []byte, err error) {
-	const keySize = len(identity.PublicKey{})
-	decoded, err := hex.DecodeString(f.Proof)
-	if err != nil || len(decoded) != keySize+identity.SignatureSize {
-		return nil, nil, newUsageError("--proof is not the %d hexadecimal digits that `relay proof` prints", 2*(keySize+identity.SignatureSize))
-	}
-	return decoded[:keySize], decoded[keySize:], nil
-}
-
-type relayJoinCommand struct {
-	ownerKeyFlag
-	nodeProofFlag
-	Address      string `required:"" placeholder:"HOST:PORT" help:"Public address of the relay."`
-	WebsocketURL string `placeholder:"URL" help:"Public wss:// URL for browser subscribers."`
-	Stake        uint64 `required:"" placeholder:"AMOUNT" help:"Amount to stake. The account also pays the bond, 42 by default."`
-	Capacity     uint32 `placeholder:"COUNT" help:"Subscriptions that the relay can serve. The default is 16,000; less earns less in proportion."`
-}
-
-// checkPublicAddress refuses a wildcard listen address, at which no other host can reach the relay.
-func checkPublicAddress(address string) error {
-	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsUnspecified() {
-		return newUsageError("--address is %s, expected the address at which other hosts reach the relay", address)
-	}
-	return nil
-}
-
-func (c *relayJoinCommand) Run(s *session) error {
-	nodeKey, signature, err := c.parseProof()
-	if err != nil {
-		return err
-	}
-	if err := checkPublicAddress(c.Address); err != nil {
-		return err
-	}
-	key, err := c.loadOwnerKey()
-	if err != nil {
-		return err
-	}
-	ids, err := s.submit(key, &apiv1.JoinRelay{
-		NodeKey: nodeKey, NodeSignature: signature, Address: c.Address, WebsocketUrl: c.WebsocketURL, Stake: c.Stake, Capacity: c.Capacity,
-	})
-	if err != nil {
-		return err
-	}
-	return s.printChangedRelay(uint32(ids[0]))
-}
 
 func (s *session) printChangedRelay(relayID uint32) error {
 	changed, err := query(s, (*client.Client).GetRelay, protocol.RelayID(relayID))
@@ -155,18 +82,18 @@ type relayReplaceKeyCommand struct {
 }
 
 func (c *relayReplaceKeyCommand) Run(s *session) error {
-	nodeKey, signature, err := c.parseProof()
+	proof, err := c.parseProof()
 	if err != nil {
 		return err
 	}
 	// The configured node key may be the new one already, which selects the relay only after the replacement.
-	if configured, err := c.loadNodeKey(); err == nil && bytes.Equal(configured.Public().Bytes(), nodeKey) {
+	if configured, err := c.loadNodeKey(); err == nil && bytes.Equal(configured.Public().Bytes(), proof.nodeKey) {
 		if _, err := c.findRelay(s); errors.Is(err, client.ErrNotFound) {
 			c.NodeKey = ""
 		}
 	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
-		return &apiv1.ReplaceNodeKey{RelayId: current.Id, NodeKey: nodeKey, NodeSignature: signature}
+		return &apiv1.ReplaceNodeKey{RelayId: current.Id, NodeKey: proof.nodeKey, NodeSignature: proof.signature}
 	})
 }
 
@@ -199,25 +126,6 @@ func (c *relayUpdateCommand) Run(s *session) error {
 			update.WebsocketUrl = *c.WebsocketURL
 		}
 		return update
-	})
-}
-
-type relayMaintenanceCommand struct {
-	relaySelector
-	Action string `arg:"" enum:"start,end" help:"start or end."`
-}
-
-func (c *relayMaintenanceCommand) Run(s *session) error {
-	load := c.loadNodeKey
-	if c.OwnerKey != "" {
-		load = c.loadOwnerKey
-	}
-	key, err := load()
-	if err != nil {
-		return err
-	}
-	return c.changeRelayAs(s, key, func(current *apiv1.Relay) transaction.Action {
-		return &apiv1.SetMaintenance{RelayId: current.Id, Enabled: c.Action == "start"}
 	})
 }
 

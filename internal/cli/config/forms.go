@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// addressPlaceholder marks a setting that CheckAddresses checks.
+// addressPlaceholder marks a flag that CheckAddresses checks.
 const addressPlaceholder = "HOST:PORT"
 
 var durationType = reflect.TypeFor[time.Duration]()
@@ -63,10 +63,10 @@ func decodeKeyword(context *kong.DecodeContext, target reflect.Value) error {
 	return err
 }
 
-// CheckAddresses refuses a setting of the selected command that is no HOST:PORT, before the command binds or creates anything.
+// CheckAddresses refuses a flag of the selected command that is no HOST:PORT, before the command binds or creates anything.
 func CheckAddresses(context *kong.Context) error {
 	for _, flag := range context.Flags() {
-		if !isSetting(flag) || flag.PlaceHolder != addressPlaceholder || flag.Target.IsZero() {
+		if flag.PlaceHolder != addressPlaceholder || flag.Target.Kind() != reflect.String || flag.Target.IsZero() {
 			continue
 		}
 		_, port, err := net.SplitHostPort(flag.Target.String())
@@ -74,7 +74,7 @@ func CheckAddresses(context *kong.Context) error {
 			_, err = net.LookupPort("tcp", port)
 		}
 		if err != nil || port == "" || strings.ContainsAny(flag.Target.String(), " /") {
-			return fmt.Errorf("%s is %q, expected HOST:PORT with a port up to 65535, such as 0.0.0.0:7200 or [::]:7200", GetKey(flag), flag.Target.String())
+			return fmt.Errorf("%s is %q, expected HOST:PORT with a port up to 65535, such as 127.0.0.1:7200 or [::1]:7200", GetKey(flag), flag.Target.String())
 		}
 	}
 	return nil

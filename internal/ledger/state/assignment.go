@@ -20,6 +20,10 @@ const (
 	minMovesPerReview     = 4
 )
 
+func getMoveLimit(positionCount uint64) uint64 {
+	return max(positionCount/(positionsPerEpochMove*reviewsPerEpoch), minMovesPerReview)
+}
+
 // prepareDraw runs at the end of a seal.
 func (s *State) prepareDraw() {
 	isReview := s.header.Epoch > 0 && s.header.SealedRound >= s.header.NextReviewRound
@@ -38,7 +42,7 @@ func (s *State) prepareDraw() {
 			}
 		}
 		if !s.awaitsServiceReports() {
-			draw.MoveLimit = max(s.totals.positionCount/(positionsPerEpochMove*reviewsPerEpoch), minMovesPerReview)
+			draw.MoveLimit = getMoveLimit(s.totals.positionCount)
 		}
 	}
 	builder := s.newDrawBuilder(draw)

@@ -3,6 +3,8 @@ package state
 import (
 	"math/bits"
 	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
 // maxPayFractionBits is the precision of a position's pay, where the supply leaves that many bits.
@@ -25,9 +27,15 @@ func (l positionLoad) subtract(other positionLoad) positionLoad {
 }
 
 func (s *State) computePositionLoad(loaded *stream) positionLoad {
-	record := loaded.Record
-	// Deposits add up to at most the supply, so no sum of pay overflows.
-	fractionBits := min(maxPayFractionBits, bits.LeadingZeros64(s.supply)-1)
+	return computePositionLoad(loaded.Record, getPayFractionBits(s.supply))
+}
+
+// getPayFractionBits lets no sum of pay overflow while the deposits add up to at most supply.
+func getPayFractionBits(supply uint64) int {
+	return min(maxPayFractionBits, bits.LeadingZeros64(supply)-1)
+}
+
+func computePositionLoad(record *apiv1.Stream, fractionBits int) positionLoad {
 	load := positionLoad{pay: min(record.Settings.PayPerEpoch, record.Deposit) << fractionBits / uint64(record.Settings.RelayCount)}
 	if len(record.SubscriberCounts) > 0 {
 		// The largest audience counts, because a vacant or full position understates the demand.

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
+)
+
+// fleetSelector selects one relay, or every relay of an owner.
+type fleetSelector struct {
+	relaySelector
+	Owner identity.PublicKey `placeholder:"PUBLIC_KEY" help:"Select every relay of this owner."`
+}
+
+func (f fleetSelector) hasOwner() bool { return f.Owner != identity.PublicKey{} }
+
+func (f fleetSelector) listRelays(s *session) ([]*apiv1.Relay, error) {
+	if !f.hasOwner() {
+		selected, err := f.findRelay(s)
+		return []*apiv1.Relay{selected}, err
+	}
+	if f.RelayID != 0 {
+		return nil, newUsageError("--owner selects every relay of an owner, and --relay-id only one: pass only one of them")
+	}
+	return listOwnedRelays(s, f.Owner)
+}
+
+// listOwnedRelays refuses an owner without relays, whose empty list would read as an answer.
+func listOwnedRelays(s *session, owner identity.PublicKey) ([]*apiv1.Relay, error) {
+	relays, err := collectItems(listItems(s, (*client.Client).ListRelays, &apiv1.ListRelaysRequest{OwnerKey: owner.Bytes()}, (*apiv1.ListRelaysResponse).GetRelays))
+	if err == nil && len(relays) == 0 {
+		err = fmt.Errorf("%w: owner %s has no relay", client.ErrNotFound, owner)
+	}
+	return relays, err
+}
+
+// concatenateItems yields the items of each source, and ends after the first error.
+func concatenateItems[Source, Item any](sources []Source, listSource func(Source) iter.Seq2[Item, error]) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for _, source := range sources {
+			for item, err := range listSource(source) {
+				if !yield(item, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+type relayMaintenanceCommand struct {
+	fleetSelector
+	Action string `arg:"" enum:"start,end" help:"start or end."`
+}
+
+func (c *relayMaintenanceCommand) Run(s *session) error {
+	load := c.loadNodeKey
+	if c.OwnerKey != "" || c.hasOwner() {
+		load = c.loadOwnerKey
+	}
+	key, err := load()
+	if err != nil {
+		return err
+	}
+	if c.hasOwner() {
+		return c.changeFleet(s, key)
+	}
+	return c.changeRelayAs(s, key, c.newAction)
+}
+
+func (c *relayMaintenanceCommand) newAction(current *apiv1.Relay) transaction.Action {
+	return &apiv1.SetMaintenance{RelayId: current.Id, Enabled: c.Action == "start"}
+}
+
+// changeFleet skips the relays that have left, and continues after a rejection, such as for a relay with an open case.
+func (c *relayMaintenanceCommand) changeFleet(s *session, key identity.PrivateKey) error {
+	if key.Public() != c.Owner {
+		return newUsageError("--owner is %s, but owner_key has the public key %s", c.Owner, key.Public())
+	}
+	relays, err := c.listRelays(s)
+	if err != nil {
+		return err
+	}
+	var changed []*apiv1.Relay
+	var failures []error
+	for _, current := range relays {
+		switch current.Status {
+		case apiv1.RelayStatus_RELAY_STATUS_UNBONDING, apiv1.RelayStatus_RELAY_STATUS_EJECTED, apiv1.RelayStatus_RELAY_STATUS_WITHDRAWN:
+			continue
+		}
+		relayID := protocol.RelayID(current.Id)
+		if _, err = s.submit(key, c.newAction(current)); err == nil {
+			current, err = query(s, (*client.Client).GetRelay, relayID)
+		}
+		if err == nil {
+			changed = append(changed, current)
+			continue
+		}
+		failures = append(failures, fmt.Errorf("relay %d: %w", relayID, err))
+		if !errors.As(err, new(*client.RejectionError)) {
+			break
+		}
+	}
+	s.isApplied = false // The command is safe to repeat.
+	err = errors.Join(append(failures, output.WriteList(s.streams.Output, s.getFormat(), output.IterateRecords(describeAll(changed, describeRelay))))...)
+	if err != nil && len(changed) > 0 {
+		return incompleteError{fmt.Errorf("%w\nonly the listed relays were changed; remove the cause, and repeat the command", err)}
+	}
+	return err
+}
