@@ -1,22 +1,36 @@
 export CGO_ENABLED ?= 0
 
-.PHONY: build dist demo test test-browser test-clients fuzz lint generate bench-peers bench-failover \
+.PHONY: build dist image demo test test-browser test-clients fuzz lint generate bench-peers bench-failover \
 	ledger-seeds ledger-mutations trials scenarios known-bugs robustness robustness-mutations
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
 
 VERSION ?= $(shell git describe --tags --always --dirty)
+RELEASE_LDFLAGS = -s -X github.com/streamjury/streamjury/internal/cli.releaseVersion=$(VERSION)
 DIST_NAME = streamjury-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 # GOOS and GOARCH select another platform.
 dist:
 	rm -rf dist/$(DIST_NAME)
-	go build -trimpath -ldflags="-s -X github.com/streamjury/streamjury/internal/cli.releaseVersion=$(VERSION)" \
-		-o dist/$(DIST_NAME)/bin/ ./cmd/...
+	go build -trimpath -ldflags="$(RELEASE_LDFLAGS)" -o dist/$(DIST_NAME)/bin/ ./cmd/...
 	cp -R $(wildcard README.md LICENSE CHANGELOG.md) deploy docs scenarios dist/$(DIST_NAME)/
 	tar -C dist -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 	@echo dist/$(DIST_NAME).tar.gz
+
+IMAGE ?= localhost/streamjury:latest
+# buildah needs no container engine. docker and podman take the same arguments.
+IMAGE_BUILDER ?= buildah
+CA_CERTIFICATES ?= /etc/ssl/certs/ca-certificates.crt
+
+# GOARCH selects another processor.
+image:
+	rm -rf dist/image
+	mkdir -p $(addprefix dist/image/state/,ledger ledger-membership relay sponsor)
+	GOOS=linux go build -trimpath -ldflags="$(RELEASE_LDFLAGS)" -o dist/image/ ./cmd/streamjury
+	cp $(CA_CERTIFICATES) dist/image/ca-certificates.crt
+	chmod -R a+rX dist/image
+	$(IMAGE_BUILDER) build --platform linux/$(shell go env GOARCH) -f deploy/container/Containerfile -t $(IMAGE) dist/image
 
 demo: build
 	bin/streamjury-sim demo

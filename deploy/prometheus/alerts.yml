@@ -8,6 +8,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer. A relay that is absent for over an epoch can be ejected."
+      - alert: StreamjuryDescriptorsLow
+        expr: process_open_fds{job="streamjury"} / process_max_fds > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its limit of open files. Raise LimitNOFILE."
+
+  - name: streamjury-publisher
+    rules:
+      - alert: PublisherUnconfirmed
+        expr: streamjury_publish_confirmation_delay_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "No majority of the relays of {{ $labels.stream }} has confirmed a message for {{ $value | humanizeDuration }}."
 
   - name: streamjury-ledger
     rules:
@@ -88,6 +102,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The public address of {{ $labels.instance }} does not lead to it, so it is unpaid. Its log says why."
+      - alert: RelayEjected
+        expr: streamjury_relay_ejected == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A jury has ejected {{ $labels.instance }}. Run `streamjury relay show`."
       - alert: RelayNotActive
         expr: streamjury_relay_active == 0
         for: 10m

@@ -157,6 +157,9 @@ func registerStandingMetrics(registerer prometheus.Registerer, ledgerView *view.
 	addFlag("active", "1 while the relay's status is active.", func(record *apiv1.Relay) bool {
 		return record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_ACTIVE
 	})
+	addFlag("ejected", "1 once a jury has ejected the relay.", func(record *apiv1.Relay) bool {
+		return record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_EJECTED
+	})
 	addFlag("absent", "1 while the ledger counts the relay as absent and does not pay it.", (*apiv1.Relay).GetAbsent)
 	addFlag("address_confirmed", "0 while the relay's public address is not known to lead to this daemon.", func(*apiv1.Relay) bool {
 		return checkAddress() == nil
