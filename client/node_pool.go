@@ -171,11 +171,11 @@ func (p *nodePool) getCurrent() (*nodeConnection, int) {
 	return p.nodes[0], len(p.nodes)
 }
 
-// listStandbyServices returns the next nodes in the order of failover, as many as form a majority with the node in use.
+// listStandbyServices returns every node but the one in use.
 func (p *nodePool) listStandbyServices() (services []apiv1connect.LedgerServiceClient) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, node := range p.nodes[1 : len(p.nodes)/2+1] {
+	for _, node := range p.nodes[1:] {
 		services = append(services, node.getService())
 	}
 	return services

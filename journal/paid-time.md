@@ -9,38 +9,40 @@ its bitmap spanned every relay ID ever given: 131 kB a report after 60 days of c
 
 ## The rule (rules 4)
 
-Time is divided into *slots* of one keepalive interval `I`, counted from the Unix epoch. There are two kinds of evidence. Both are
-only ever added, so their order and repetition do not matter.
+[docs/ledger-rules.md](../docs/ledger-rules.md#paid-time) states it. Time is divided into slots. Two members' signed reports of a slot cover it and its neighbours, publishers report
+slots in outages, and a settlement pays `paid(evidence now) − paid(evidence at the last settlement)`.
 
-1. **Sightings.** A relay sends a keepalive to every ledger node in each slot. Each member signs, for each slot, the set of relays
-   that it heard. A relay is *seen* in a slot when two members say so (one, in a ledger of one). A sighting *covers* its slot and both neighbours.
-2. **Attestations.** A stream's publisher states that a relay took its traffic in some slots. It sends that only for the ledger's outages.
-
-```text
-paid(relay, stream) = held(relay, stream) ∩ (covered(relay) ∪ attested(relay, stream))
-```
-
-A settlement follows the epoch's end at once, and pays `paid(evidence now) − paid(evidence at the last settlement)`, each
-millisecond at the price at which the position was held. Late evidence thus raises held pay, and nothing is ever taken back.
-
-- **Two members.** One liar can neither pay an absent relay nor, while two others run, unpay a present one. Any crashed minority of 3, 5 or 7 leaves two.
-  With three members, one crash *and* one liar leave nobody paid.
-- **Nodes listen without a quorum,** and submit each slot's report until it is applied. An election or a partition of the ledger therefore loses no evidence. Only a stop
-  of all nodes but one does, and the publishers cover that. Relays no longer report their own stops.
-- **Tolerance.** A silence under `3 I` is paid. A longer one is unpaid except for `I` to `2 I` at each end, so the unpaid time never exceeds the downtime.
-- **One horizon.** Evidence counts from `horizon = min(now, start of the oldest listed outage) − grace − round` on, and the horizon never moves back. An *outage* is a seal that is
-  over `I` late; it stays listed for 1.5 epochs of rounds, as before. A closed stream keeps the price of its unpaid time after the horizon, and refunds the rest.
-- **Rounds decide only absence:** a relay with no current sighting for a grace of rounds is absent, which substitution and the court read, as before. A sighting whose slot ended over a grace ago pays, but ends no absence.
-- **Presence index.** A relay has a bit position that is reused after it has left the live state. A report has one bit for each relay that is there.
-- **Bounds.** A member's report counts from three epochs back to one round and one slot ahead. Each slot stores one bitmap of seen relays, and one for each member that is so far alone in naming some.
-  The ledger rounds attestations outward to slots, and so does the publisher, whose streams then share their periods. That ends `repeated-service-reports-cost-fees`.
-
-State: for each relay the sets `covered`, `settled` and off-duty time, and its attestations; for each position the time since it is held; for each stream the tenures that ended after the horizon.
+State: for each relay the sets `covered` and `settled` and its times of service; for each position the time since it is held; for each stream the tenures and reports after the horizon; for
+each open slot one bitmap, and one for each member that is so far alone in naming some relays. A bit's position is reused after a withdrawal.
+Only a report that adds something is recorded, so a slot usually has two records, where five nodes wrote five.
 
 **Activation** happens between two epochs. Each period that rules 3 left open (undecided, excused, reclaimable, unreported) becomes an ended tenure with its price, and
-each present relay's last keepalive a sighting. Self-reported stops count no longer, so excused and reclaimable time is paid only on an attestation.
+each present relay's last keepalive a sighting. Self-reported stops count no longer, so excused and reclaimable time is paid only on a publisher's report.
 
 Claims, verdicts and held pay keep their rules, joined epochs included. They read the paid and unpaid time of an epoch, which late evidence corrects.
+
+**Cost.** A stop is paid for up to four slots, 2.55 on average (computed). Rules 3 paid up to three and a round, 2.45 on average, and two graces around a late round.
+A relay sends keepalives to five nodes instead of three.
+
+## What an independent review changed
+
+| Find | Change |
+|---|---|
+| Evidence is also lost while seals are on time: relays reconnect slowly, or only one node's API works | A shared outage is listed for publishers too. It shows a grace after its start, which is why the horizon is a grace and two rounds back. The review's "half of the stake is unseen" needed a second detector |
+| Slots counted from the Unix epoch leave a sliver of every epoch unpaid in some networks | Slots divide the epoch, so a report has a whole slot to arrive before the settlement needs it |
+| A claim for an epoch without pay was dropped, and its late pay escaped it | A relay with open time gets an empty record of that sponsor's pay |
+| A liar could write one record for each bit, and a member and its replacement were two | 16 reports for each member and slot, and only present members count |
+| Order matters when a deposit runs out | Stated as a limit. A reserve for open streams would underpay every relay to protect a late one |
+| A second horizon for members | Deleted; only the node's queue is bounded |
+
+## Wrong guesses
+
+- "A round is an outage when it is a grace late, as before." A stop of all nodes for two to four slots then showed as the relays' unpaid time. The limit is one slot, below which sightings cover any stop.
+- "An outage starts at the last seal." The history checker found 2 ms unpaid: all nodes were killed after that seal, and before their reports of the previous slot. It starts with the seal's slot.
+- "Undecided time can go: list it as unpaid, and correct it later." The money was right, but the checker found a running relay with a second of unpaid time, whose report had missed the settlement. The label stays; it decides nothing.
+- "Nodes listen without a quorum once the handler allows it." The check of the caller's history mark refused keepalives earlier. They are now exempt.
+- "A node can submit its queue at any time." One that lags signs under an old lineage, which the others take for a forgery. It waits for contact with a majority.
+- A ledger that restarts before it records any report now makes all relays absent, where rules 3 restarted their grace for ever. That is a shared outage, so it is excused and publishers report it.
 
 ## Options
 
@@ -65,4 +67,4 @@ IDs are never reused, and only live relays and streams count toward limits and r
 
 ## What it deletes
 
-The relay's stop tracker and heartbeat file, the keepalive's failover, and the node's conversion of stops. The old rules move, unchanged, to `state/legacypay`.
+The relay's stop tracker and heartbeat file, and the node's conversion of stops. The old rules are frozen in `state/pay/legacy`, behind the interface in `state/pay`, with their traces unchanged.

@@ -354,14 +354,14 @@ exist, so that the audit budget pays for juries.
 | run | check | result |
 |---|---|---|
 | Seed 13, 30 faults | `deductions` | [Fixed](bugs/fixed/last-epoch-of-outage-is-overclaimed.md). One repeat passed, as did two runs with four partitions each, but so had two before the fix |
-| Seed 1, 20 pauses | `stopped_time` | [Open](bugs/late-round-lengthens-paid-stop.md) |
+| Seed 1, 20 pauses | `stopped_time` | [Open](bugs/fixed/late-round-lengthens-paid-stop.md) |
 | The same, once | `held_pay` | Not reproduced in two more runs, and the record is lost. By reading, the check is wrong: `sumUnreleasedPay` takes `undecided_ms` as served, and the ledger does not. It is unchanged |
 | The same, once | `gaps` | [Open](bugs/fixed/subscription-after-takeover-gets-late-gap.md) |
 | Seed 626921849, 50 faults | `gaps` | [Fixed](bugs/fixed/closure-before-ledger-outage-gives-gap.md) |
 | Seed 4, with five times the shared outages, all on old disks | `gaps` | [Fixed in the model](bugs/fixed/old-disks-repeat-possible-gap.md), and not run again. It needs no restore |
 
 All three repeats of seed 4 also failed `stopped_time` for one shared outage on old disks, and one failed `served_time`. Two more runs at 6c6c516c, with `--faults` 32 and 50, failed both.
-The cause is [an open bug](bugs/late-round-lengthens-paid-stop.md), which only `served_time` names. In each record four relays were killed next to a late round, of 1.3 s and of 3.9 s, and a settlement before their return paid
+The cause is [an open bug](bugs/fixed/late-round-lengthens-paid-stop.md), which only `served_time` names. In each record four relays were killed next to a late round, of 1.3 s and of 3.9 s, and a settlement before their return paid
 it as carried service: 1.3 to 1.6 s, and 3.75 s. `stopped_time` missed its limit by 0.2 to 0.3 s. The one relay whose keepalive was missed before the late round had no carried service, and passed.
 Both runs also failed `gaps`, and the first `delivery`. Those were not traced.
 

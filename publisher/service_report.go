@@ -9,6 +9,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
@@ -97,7 +98,7 @@ func (p *Publisher) saveService() {
 	}
 }
 
-// reportService tells the ledger which relays served while it was down, so that they are paid for that time.
+// reportService tells the ledger which relays served in the outages that it lists, so that they are paid for that time.
 func (p *Publisher) reportService() {
 	defer p.saveService()
 	for range traffic.IterateTicks(p.lifetime, p.epochLength) {
@@ -172,13 +173,33 @@ func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords
 		return records
 	}
 	now, networkTime := time.Now(), p.getNetworkTime()
+	snapshot := p.view.GetSnapshot()
+	slots := timeset.NewSlots(snapshot.Parameters, snapshot.Status.GetLaunchTimeMs())
 	for _, stream := range streams {
+		var periods []serviceKey
 		for _, period := range stream.listService() {
 			start, end := networkTime.Add(period.Start.Sub(now)), networkTime.Add(period.End.Sub(now))
-			records.addOverlaps(serviceKey{period.Relay, start.UnixMilli(), end.UnixMilli()}, outages, uint32(stream.id))
+			periods = append(periods, serviceKey{period.Relay, start.UnixMilli(), end.UnixMilli()})
 		}
+		records.addStream(uint32(stream.id), periods, slots, outages)
 	}
 	return records
+}
+
+// addStream widens periods to whole slots, as the ledger does. Streams then share their records, and a relay has at most one
+// for two slots, however often it reconnects.
+func (r serviceRecords) addStream(streamID uint32, periods []serviceKey, slots timeset.Slots, outages []*apiv1.Period) {
+	timesByRelay := map[protocol.RelayID]timeset.Set{}
+	for _, served := range periods {
+		if served.startMs < served.endMs {
+			timesByRelay[served.relay] = timesByRelay[served.relay].Add(slots.Widen(served.startMs, served.endMs))
+		}
+	}
+	for relayID, times := range timesByRelay {
+		for startMs, endMs := range times.IterateIntervals() {
+			r.addOverlaps(serviceKey{relayID, startMs, endMs}, outages, streamID)
+		}
+	}
 }
 
 // collectService returns the evidence as of the last saveService.

@@ -3,11 +3,15 @@ package publisher
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
@@ -76,5 +80,26 @@ func TestServiceIsReportedAgainAfterANewOutage(t *testing.T) {
 	for index, outageCount := range []int{1, 1, 2, 2} {
 		require.NoError(t, progress.submitRecords(records, outages[:outageCount], countReport))
 		require.Equal(t, index/2+1, reportCount)
+	}
+}
+
+// Thirty streams on ten relays lose their connections in each second of an outage of 80 s, each at another millisecond.
+func TestReconnectionsInAnOutageFitTheFreeFeeUnits(t *testing.T) {
+	const startMs, outageSeconds = 1_800_000_000_000, 80
+	outages := []*apiv1.Period{{StartMs: startMs, EndMs: startMs + outageSeconds*1000}}
+	for _, downSeconds := range []int64{0, 1} {
+		records := serviceRecords{}
+		for streamID := range int64(30) {
+			var periods []serviceKey
+			for second := int64(0); second < outageSeconds; second += 1 + downSeconds {
+				for relayID := range protocol.RelayID(10) {
+					periods = append(periods, serviceKey{relayID + 1, startMs + second*1000 + 100 + streamID, startMs + second*1000 + 900 + streamID})
+				}
+			}
+			records.addStream(uint32(streamID+1), periods, timeset.NewSlots(genesis.NewParameters(30*time.Second), startMs), outages)
+		}
+		ledger := &meteredLedger{servedMs: map[uint32]int64{}, untilMs: map[uint32]int64{}}
+		require.NoError(t, new(serviceProgress).submitRecords(records, outages, ledger.submitReport))
+		require.Equal(t, outageSeconds*1000/(1+downSeconds), ledger.servedMs[10])
 	}
 }

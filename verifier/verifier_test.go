@@ -210,12 +210,12 @@ func TestForgedExportNamesTheRecord(t *testing.T) {
 			export.records[4] = export.records[3]
 			return 4
 		}},
-		{"presence report", `beacon round \d+ does not sign`, true, func(export *parsedExport) int {
+		{"presence report", `sightings has member_id 2`, false, func(export *parsedExport) int {
 			return alterEntry(export, 100, func(entry *apiv1.Entry) bool {
-				if presence := entry.GetPresence(); presence != nil {
+				if presence := entry.GetSightings(); presence != nil {
 					presence.MemberId++
 				}
-				return entry.GetPresence() != nil
+				return entry.GetSightings() != nil
 			})
 		}},
 		{"last signature", `beacon round \d+ does not sign`, true, func(export *parsedExport) int {

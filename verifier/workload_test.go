@@ -12,7 +12,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
-	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -192,7 +191,9 @@ func (w *workload) reportPresence(index int) {
 	for id := index%presenceReporterCount + 1; id <= len(w.nodeKeys); id += presenceReporterCount {
 		relayIDs = append(relayIDs, protocol.RelayID(id))
 	}
-	w.ledger.ApplyEntry(machine.EncodePresence(protocol.ReplicaID(index%presenceReporterCount+1), relayIDs))
+	// The ledger has one member, which ignores a report that adds nothing.
+	_, err := w.ledger.ApplyUnchecked(machinetest.EncodePresence(w.ledger.GetMachine(), 1, relayIDs))
+	require.NoError(w.t, err)
 }
 
 // reportTraffic reports the rates and audiences of one publisher's streams: about 4,500 deliveries each per epoch.

@@ -32,6 +32,7 @@ type Entry struct {
 	//	*Entry_Presence
 	//	*Entry_Keygen
 	//	*Entry_StartLineage
+	//	*Entry_Sightings
 	Kind          isEntry_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +129,15 @@ func (x *Entry) GetStartLineage() *Lineage {
 	return nil
 }
 
+func (x *Entry) GetSightings() *Attestation {
+	if x != nil {
+		if x, ok := x.Kind.(*Entry_Sightings); ok {
+			return x.Sightings
+		}
+	}
+	return nil
+}
+
 type isEntry_Kind interface {
 	isEntry_Kind()
 }
@@ -156,6 +166,11 @@ type Entry_StartLineage struct {
 	StartLineage *Lineage `protobuf:"bytes,6,opt,name=start_lineage,json=startLineage,proto3,oneof"`
 }
 
+type Entry_Sightings struct {
+	// Rules 4. Its body is a Sightings.
+	Sightings *Attestation `protobuf:"bytes,100,opt,name=sightings,proto3,oneof"`
+}
+
 func (*Entry_Transaction) isEntry_Kind() {}
 
 func (*Entry_SealRound) isEntry_Kind() {}
@@ -167,6 +182,8 @@ func (*Entry_Presence) isEntry_Kind() {}
 func (*Entry_Keygen) isEntry_Kind() {}
 
 func (*Entry_StartLineage) isEntry_Kind() {}
+
+func (*Entry_Sightings) isEntry_Kind() {}
 
 // Attestation is a statement that a ledger member has signed with its node key. Its use defines the body.
 type Attestation struct {
@@ -560,7 +577,63 @@ func (x *RevealRound) GetSignature() []byte {
 	return nil
 }
 
-// Presence lists the relays that one ledger node heard from recently.
+// Sightings lists the relays that one ledger member heard from in one slot.
+type Sightings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any time in the slot.
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Bit (n - 1) % 8 of byte (n - 1) / 8 is set for the relay with the presence index n. A joining relay gets the lowest
+	// index from 1 on that no relay with a stake has.
+	Bitmap        []byte `protobuf:"bytes,2,opt,name=bitmap,proto3" json:"bitmap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sightings) Reset() {
+	*x = Sightings{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sightings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sightings) ProtoMessage() {}
+
+func (x *Sightings) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
+func (*Sightings) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Sightings) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Sightings) GetBitmap() []byte {
+	if x != nil {
+		return x.Bitmap
+	}
+	return nil
+}
+
+// Presence lists, under rules 1 to 3, the relays that one ledger node heard from recently.
 type Presence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MemberId uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
@@ -568,7 +641,7 @@ type Presence struct {
 	RelayBitmap []byte `protobuf:"bytes,2,opt,name=relay_bitmap,json=relayBitmap,proto3" json:"relay_bitmap,omitempty"`
 	// Rules 3. Without it the report counts as made at the last seal.
 	Date *ReportDate `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
-	// Rules 3. For the relays whose keepalive was overdue and had a RelayUptime.
+	// Rules 3. The stops that relays of the third release reported themselves.
 	Downtimes     []*ReportedDowntime `protobuf:"bytes,4,rep,name=downtimes,proto3" json:"downtimes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -576,7 +649,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +661,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +674,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Presence) GetMemberId() uint64 {
@@ -632,7 +705,7 @@ func (x *Presence) GetDowntimes() []*ReportedDowntime {
 	return nil
 }
 
-// ReportedDowntime is a RelayUptime in the ledger's time. The relay has run since the end of period, which may be empty.
+// ReportedDowntime lists a relay's stops. It has run since the end of period, which may be empty.
 type ReportedDowntime struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RelayId         uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
@@ -645,7 +718,7 @@ type ReportedDowntime struct {
 
 func (x *ReportedDowntime) Reset() {
 	*x = ReportedDowntime{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +730,7 @@ func (x *ReportedDowntime) String() string {
 func (*ReportedDowntime) ProtoMessage() {}
 
 func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +743,7 @@ func (x *ReportedDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedDowntime.ProtoReflect.Descriptor instead.
 func (*ReportedDowntime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportedDowntime) GetRelayId() uint32 {
@@ -715,7 +788,7 @@ type ReportDate struct {
 
 func (x *ReportDate) Reset() {
 	*x = ReportDate{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +800,7 @@ func (x *ReportDate) String() string {
 func (*ReportDate) ProtoMessage() {}
 
 func (x *ReportDate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +813,7 @@ func (x *ReportDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDate.ProtoReflect.Descriptor instead.
 func (*ReportDate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportDate) GetMinTimeMs() int64 {
@@ -782,7 +855,7 @@ type LedgerCheckpoint struct {
 
 func (x *LedgerCheckpoint) Reset() {
 	*x = LedgerCheckpoint{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +867,7 @@ func (x *LedgerCheckpoint) String() string {
 func (*LedgerCheckpoint) ProtoMessage() {}
 
 func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +880,7 @@ func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCheckpoint.ProtoReflect.Descriptor instead.
 func (*LedgerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerCheckpoint) GetRound() uint64 {
@@ -865,7 +938,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +950,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +963,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -919,7 +992,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1004,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1017,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -976,7 +1049,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1061,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1074,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -1043,7 +1116,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1128,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1141,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -1105,7 +1178,7 @@ type MachineSnapshot struct {
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1190,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1203,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -1217,7 +1290,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1302,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1315,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -1336,7 +1409,7 @@ type RepairMessage struct {
 
 func (x *RepairMessage) Reset() {
 	*x = RepairMessage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1421,7 @@ func (x *RepairMessage) String() string {
 func (*RepairMessage) ProtoMessage() {}
 
 func (x *RepairMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1434,7 @@ func (x *RepairMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
 func (*RepairMessage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairMessage) GetRecordIndex() uint64 {
@@ -1396,7 +1469,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1481,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1494,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -1442,7 +1515,7 @@ var File_streamjury_v1_entry_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xf9\x02\n" +
+	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xb5\x03\n" +
 	"\x05Entry\x12>\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.streamjury.v1.TransactionH\x00R\vtransaction\x129\n" +
 	"\n" +
@@ -1450,7 +1523,8 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\freveal_round\x18\x03 \x01(\v2\x1a.streamjury.v1.RevealRoundH\x00R\vrevealRound\x125\n" +
 	"\bpresence\x18\x04 \x01(\v2\x17.streamjury.v1.PresenceH\x00R\bpresence\x126\n" +
 	"\x06keygen\x18\x05 \x01(\v2\x1c.streamjury.v1.KeygenMessageH\x00R\x06keygen\x12=\n" +
-	"\rstart_lineage\x18\x06 \x01(\v2\x16.streamjury.v1.LineageH\x00R\fstartLineageB\x06\n" +
+	"\rstart_lineage\x18\x06 \x01(\v2\x16.streamjury.v1.LineageH\x00R\fstartLineage\x12:\n" +
+	"\tsightings\x18d \x01(\v2\x1a.streamjury.v1.AttestationH\x00R\tsightingsB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\vAttestation\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
@@ -1480,7 +1554,10 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\vmax_time_ms\x18\x04 \x01(\x03R\tmaxTimeMs\"A\n" +
 	"\vRevealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb8\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
+	"\tSightings\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xb8\x01\n" +
 	"\bPresence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\x12-\n" +
@@ -1568,7 +1645,7 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: streamjury.v1.Entry
 	(*Attestation)(nil),       // 1: streamjury.v1.Attestation
@@ -1577,56 +1654,58 @@ var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*SealRound)(nil),         // 4: streamjury.v1.SealRound
 	(*SealWindow)(nil),        // 5: streamjury.v1.SealWindow
 	(*RevealRound)(nil),       // 6: streamjury.v1.RevealRound
-	(*Presence)(nil),          // 7: streamjury.v1.Presence
-	(*ReportedDowntime)(nil),  // 8: streamjury.v1.ReportedDowntime
-	(*ReportDate)(nil),        // 9: streamjury.v1.ReportDate
-	(*LedgerCheckpoint)(nil),  // 10: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 11: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 12: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 13: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 14: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 15: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 16: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),     // 17: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),        // 18: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 19: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 20: streamjury.v1.KeygenMessage
-	(*Period)(nil),            // 21: streamjury.v1.Period
-	(*TransactionResult)(nil), // 22: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 23: streamjury.v1.Event
-	(*Genesis)(nil),           // 24: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 25: streamjury.v1.BeaconState
+	(*Sightings)(nil),         // 7: streamjury.v1.Sightings
+	(*Presence)(nil),          // 8: streamjury.v1.Presence
+	(*ReportedDowntime)(nil),  // 9: streamjury.v1.ReportedDowntime
+	(*ReportDate)(nil),        // 10: streamjury.v1.ReportDate
+	(*LedgerCheckpoint)(nil),  // 11: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),     // 12: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),           // 13: streamjury.v1.Outcome
+	(*InclusionProof)(nil),    // 14: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),      // 15: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),   // 16: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),      // 17: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),     // 18: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),        // 19: streamjury.v1.RoundShare
+	(*Transaction)(nil),       // 20: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),     // 21: streamjury.v1.KeygenMessage
+	(*Period)(nil),            // 22: streamjury.v1.Period
+	(*TransactionResult)(nil), // 23: streamjury.v1.TransactionResult
+	(*Event)(nil),             // 24: streamjury.v1.Event
+	(*Genesis)(nil),           // 25: streamjury.v1.Genesis
+	(*BeaconState)(nil),       // 26: streamjury.v1.BeaconState
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	19, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	20, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
 	4,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
 	6,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
-	7,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	20, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	8,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
+	21, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
 	2,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
-	1,  // 6: streamjury.v1.SealRound.windows:type_name -> streamjury.v1.Attestation
-	9,  // 7: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
-	8,  // 8: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
-	21, // 9: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
-	21, // 10: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
-	22, // 11: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	23, // 12: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	10, // 13: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	24, // 14: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	10, // 15: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	25, // 16: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	10, // 17: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	10, // 18: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	2,  // 19: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	18, // 20: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	3,  // 21: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	17, // 22: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	1,  // 23: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	1,  // 6: streamjury.v1.Entry.sightings:type_name -> streamjury.v1.Attestation
+	1,  // 7: streamjury.v1.SealRound.windows:type_name -> streamjury.v1.Attestation
+	10, // 8: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
+	9,  // 9: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
+	22, // 10: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
+	22, // 11: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
+	23, // 12: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	24, // 13: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	11, // 14: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	25, // 15: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	11, // 16: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	26, // 17: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	11, // 18: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	11, // 19: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	2,  // 20: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	19, // 21: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	3,  // 22: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	18, // 23: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	1,  // 24: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -1646,6 +1725,7 @@ func file_streamjury_v1_entry_proto_init() {
 		(*Entry_Presence)(nil),
 		(*Entry_Keygen)(nil),
 		(*Entry_StartLineage)(nil),
+		(*Entry_Sightings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1653,7 +1733,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

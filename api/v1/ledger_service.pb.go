@@ -4177,10 +4177,8 @@ type KeepAliveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The uptime_ms of this node's last response, plus the time since its request was sent; 0 if there was none.
 	SentAtUptimeMs int64 `protobuf:"varint,1,opt,name=sent_at_uptime_ms,json=sentAtUptimeMs,proto3" json:"sent_at_uptime_ms,omitempty"`
-	// Without it the ledger dates a stop by the arrival of keepalives alone.
-	RelayUptime   *RelayUptime `protobuf:"bytes,2,opt,name=relay_uptime,json=relayUptime,proto3" json:"relay_uptime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeepAliveRequest) Reset() {
@@ -4220,96 +4218,6 @@ func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
 	return 0
 }
 
-func (x *KeepAliveRequest) GetRelayUptime() *RelayUptime {
-	if x != nil {
-		return x.RelayUptime
-	}
-	return nil
-}
-
-// RelayUptime dates the last stop or pause of a relay's process.
-type RelayUptime struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time since its end.
-	UptimeMs int64 `protobuf:"varint,1,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	// Its length; 0 if that is unknown.
-	DowntimeMs int64 `protobuf:"varint,2,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
-	// The times before that stop in which the process ran without an acknowledged keepalive, oldest first. They are
-	// relative to the request, and so negative. A node reads the last 16.
-	EarlierUptimes []*Period `protobuf:"bytes,3,rep,name=earlier_uptimes,json=earlierUptimes,proto3" json:"earlier_uptimes,omitempty"`
-	// The length of the stop that precedes earlier_uptimes; 0 if that is unknown.
-	FirstDowntimeMs int64 `protobuf:"varint,4,opt,name=first_downtime_ms,json=firstDowntimeMs,proto3" json:"first_downtime_ms,omitempty"`
-	// A node has acknowledged that stop. A ledger that was restored from a backup may still lack it.
-	IsAcknowledged bool `protobuf:"varint,5,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *RelayUptime) Reset() {
-	*x = RelayUptime{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayUptime) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayUptime) ProtoMessage() {}
-
-func (x *RelayUptime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayUptime.ProtoReflect.Descriptor instead.
-func (*RelayUptime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
-}
-
-func (x *RelayUptime) GetUptimeMs() int64 {
-	if x != nil {
-		return x.UptimeMs
-	}
-	return 0
-}
-
-func (x *RelayUptime) GetDowntimeMs() int64 {
-	if x != nil {
-		return x.DowntimeMs
-	}
-	return 0
-}
-
-func (x *RelayUptime) GetEarlierUptimes() []*Period {
-	if x != nil {
-		return x.EarlierUptimes
-	}
-	return nil
-}
-
-func (x *RelayUptime) GetFirstDowntimeMs() int64 {
-	if x != nil {
-		return x.FirstDowntimeMs
-	}
-	return 0
-}
-
-func (x *RelayUptime) GetIsAcknowledged() bool {
-	if x != nil {
-		return x.IsAcknowledged
-	}
-	return false
-}
-
 type KeepAliveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's monotonic clock when the request arrived.
@@ -4322,7 +4230,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4242,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4255,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4683,17 +4591,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0finclude_charges\x18\x02 \x01(\bR\x0eincludeCharges\"h\n" +
 	"\x13WatchEventsResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.streamjury.v1.EventR\x06events\x12#\n" +
-	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"|\n" +
+	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"C\n" +
 	"\x10KeepAliveRequest\x12)\n" +
-	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\x12=\n" +
-	"\frelay_uptime\x18\x02 \x01(\v2\x1a.streamjury.v1.RelayUptimeR\vrelayUptime\"\xe0\x01\n" +
-	"\vRelayUptime\x12\x1b\n" +
-	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x1f\n" +
-	"\vdowntime_ms\x18\x02 \x01(\x03R\n" +
-	"downtimeMs\x12>\n" +
-	"\x0fearlier_uptimes\x18\x03 \x03(\v2\x15.streamjury.v1.PeriodR\x0eearlierUptimes\x12*\n" +
-	"\x11first_downtime_ms\x18\x04 \x01(\x03R\x0ffirstDowntimeMs\x12'\n" +
-	"\x0fis_acknowledged\x18\x05 \x01(\bR\x0eisAcknowledged\"K\n" +
+	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMsJ\x04\b\x02\x10\x03\"K\n" +
 	"\x11KeepAliveResponse\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale*\xbd\x01\n" +
@@ -4774,7 +4674,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4839,191 +4739,188 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*WatchEventsRequest)(nil),         // 60: streamjury.v1.WatchEventsRequest
 	(*WatchEventsResponse)(nil),        // 61: streamjury.v1.WatchEventsResponse
 	(*KeepAliveRequest)(nil),           // 62: streamjury.v1.KeepAliveRequest
-	(*RelayUptime)(nil),                // 63: streamjury.v1.RelayUptime
-	(*KeepAliveResponse)(nil),          // 64: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 65: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 66: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 67: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 68: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 69: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 70: streamjury.v1.LedgerMember
-	(*Parameters)(nil),                 // 71: streamjury.v1.Parameters
-	(*Sponsor)(nil),                    // 72: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 73: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 74: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 75: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 76: streamjury.v1.Stream
-	(Verdict)(0),                       // 77: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 78: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 79: streamjury.v1.Case
-	(*Payment)(nil),                    // 80: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 81: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 82: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 83: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 84: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 85: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 86: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 87: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 88: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 89: streamjury.v1.GetRunLogsRequest
-	(*Genesis)(nil),                    // 90: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 91: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 92: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 93: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 94: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 95: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 96: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 97: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 98: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 99: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 100: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 101: streamjury.v1.InclusionProof
+	(*KeepAliveResponse)(nil),          // 63: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 64: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 65: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 66: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 67: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 68: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 69: streamjury.v1.LedgerMember
+	(*Parameters)(nil),                 // 70: streamjury.v1.Parameters
+	(*Sponsor)(nil),                    // 71: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 72: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 73: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 74: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 75: streamjury.v1.Stream
+	(Verdict)(0),                       // 76: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 77: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 78: streamjury.v1.Case
+	(*Payment)(nil),                    // 79: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 80: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 81: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 82: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 83: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 84: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 85: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 86: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 87: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 88: streamjury.v1.GetRunLogsRequest
+	(*Genesis)(nil),                    // 89: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 90: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 91: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 92: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 93: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 94: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 95: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 96: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 97: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 98: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 99: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 100: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	65,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	66,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	67,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	68,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	69,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	70,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	65,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	66,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	67,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	68,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	69,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
 	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	67,  // 8: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	71,  // 9: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	70,  // 10: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	68,  // 11: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	66,  // 12: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	66,  // 8: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	70,  // 9: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	69,  // 10: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	67,  // 11: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	65,  // 12: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
 	17,  // 13: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	72,  // 14: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	71,  // 14: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
 	17,  // 15: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	73,  // 16: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	72,  // 16: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,   // 17: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	74,  // 18: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	73,  // 18: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
 	17,  // 19: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	75,  // 20: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	74,  // 20: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,   // 21: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	76,  // 22: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	75,  // 22: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
 	17,  // 23: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	77,  // 24: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	78,  // 25: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	79,  // 26: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	74,  // 27: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	76,  // 28: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	72,  // 29: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	79,  // 30: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	76,  // 24: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	77,  // 25: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	78,  // 26: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	73,  // 27: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	75,  // 28: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	71,  // 29: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	78,  // 30: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
 	17,  // 31: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
 	34,  // 32: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	67,  // 33: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	66,  // 33: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
 	36,  // 34: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
 	17,  // 35: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
 	34,  // 36: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	80,  // 37: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	81,  // 38: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	77,  // 39: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	79,  // 37: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	80,  // 38: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	76,  // 39: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
 	39,  // 40: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
 	17,  // 41: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
 	34,  // 42: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	82,  // 43: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	81,  // 43: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
 	42,  // 44: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	83,  // 45: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	82,  // 45: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
 	17,  // 46: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	83,  // 47: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	84,  // 48: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	82,  // 47: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	83,  // 48: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
 	17,  // 49: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
 	34,  // 50: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	85,  // 51: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	86,  // 52: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	84,  // 51: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	85,  // 52: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
 	55,  // 53: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
 	57,  // 54: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	67,  // 55: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	70,  // 56: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	74,  // 57: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	72,  // 58: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	87,  // 59: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	79,  // 60: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	66,  // 55: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	69,  // 56: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	73,  // 57: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	71,  // 58: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	86,  // 59: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	78,  // 60: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
 	59,  // 61: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	88,  // 62: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	63,  // 63: streamjury.v1.KeepAliveRequest.relay_uptime:type_name -> streamjury.v1.RelayUptime
-	83,  // 64: streamjury.v1.RelayUptime.earlier_uptimes:type_name -> streamjury.v1.Period
-	2,   // 65: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 66: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 67: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 68: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 69: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 70: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 71: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 72: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 73: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 74: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 75: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 76: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 77: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 78: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	89,  // 79: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 80: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 81: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 82: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 83: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	28,  // 84: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	30,  // 85: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	32,  // 86: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	33,  // 87: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	35,  // 88: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	38,  // 89: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	41,  // 90: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	41,  // 91: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 92: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	46,  // 93: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	48,  // 94: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	50,  // 95: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	51,  // 96: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	52,  // 97: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	53,  // 98: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	56,  // 99: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	60,  // 100: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	62,  // 101: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 102: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 103: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	90,  // 104: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 105: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	91,  // 106: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 107: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	92,  // 108: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	72,  // 109: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	93,  // 110: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 111: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	74,  // 112: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 113: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	76,  // 114: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	87,  // 115: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	94,  // 116: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 117: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	95,  // 118: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	79,  // 119: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	96,  // 120: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	29,  // 121: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	31,  // 122: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	97,  // 123: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	98,  // 124: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	37,  // 125: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	40,  // 126: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	43,  // 127: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	44,  // 128: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	99,  // 129: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	47,  // 130: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	49,  // 131: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	100, // 132: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	101, // 133: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	54,  // 134: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	54,  // 135: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	58,  // 136: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	61,  // 137: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	64,  // 138: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	102, // [102:139] is the sub-list for method output_type
-	65,  // [65:102] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	87,  // 62: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 63: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 64: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 65: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 66: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 67: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 68: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 69: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 70: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 71: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 72: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 73: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 74: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 75: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 76: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	88,  // 77: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 78: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 79: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 80: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 81: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	28,  // 82: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	30,  // 83: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	32,  // 84: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	33,  // 85: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	35,  // 86: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	38,  // 87: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	41,  // 88: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	41,  // 89: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 90: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	46,  // 91: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	48,  // 92: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	50,  // 93: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	51,  // 94: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	52,  // 95: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	53,  // 96: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	56,  // 97: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	60,  // 98: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	62,  // 99: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 100: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 101: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	89,  // 102: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 103: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	90,  // 104: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 105: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	91,  // 106: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	71,  // 107: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	92,  // 108: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 109: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	73,  // 110: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 111: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	75,  // 112: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	86,  // 113: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	93,  // 114: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 115: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	94,  // 116: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	78,  // 117: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	95,  // 118: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	29,  // 119: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	31,  // 120: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	96,  // 121: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	97,  // 122: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	37,  // 123: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	40,  // 124: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	43,  // 125: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	44,  // 126: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	98,  // 127: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	47,  // 128: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	49,  // 129: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	99,  // 130: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	100, // 131: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	54,  // 132: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	54,  // 133: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	58,  // 134: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	61,  // 135: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	63,  // 136: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	100, // [100:137] is the sub-list for method output_type
+	63,  // [63:100] is the sub-list for method input_type
+	63,  // [63:63] is the sub-list for extension type_name
+	63,  // [63:63] is the sub-list for extension extendee
+	0,   // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -5059,7 +4956,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   63,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

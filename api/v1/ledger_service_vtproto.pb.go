@@ -1548,7 +1548,6 @@ func (m *KeepAliveRequest) CloneVT() *KeepAliveRequest {
 	}
 	r := new(KeepAliveRequest)
 	r.SentAtUptimeMs = m.SentAtUptimeMs
-	r.RelayUptime = m.RelayUptime.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1557,33 +1556,6 @@ func (m *KeepAliveRequest) CloneVT() *KeepAliveRequest {
 }
 
 func (m *KeepAliveRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *RelayUptime) CloneVT() *RelayUptime {
-	if m == nil {
-		return (*RelayUptime)(nil)
-	}
-	r := new(RelayUptime)
-	r.UptimeMs = m.UptimeMs
-	r.DowntimeMs = m.DowntimeMs
-	r.FirstDowntimeMs = m.FirstDowntimeMs
-	r.IsAcknowledged = m.IsAcknowledged
-	if rhs := m.EarlierUptimes; rhs != nil {
-		tmpContainer := make([]*Period, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.EarlierUptimes = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RelayUptime) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -3798,59 +3770,11 @@ func (this *KeepAliveRequest) EqualVT(that *KeepAliveRequest) bool {
 	if this.SentAtUptimeMs != that.SentAtUptimeMs {
 		return false
 	}
-	if !this.RelayUptime.EqualVT(that.RelayUptime) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *KeepAliveRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*KeepAliveRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *RelayUptime) EqualVT(that *RelayUptime) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.UptimeMs != that.UptimeMs {
-		return false
-	}
-	if this.DowntimeMs != that.DowntimeMs {
-		return false
-	}
-	if len(this.EarlierUptimes) != len(that.EarlierUptimes) {
-		return false
-	}
-	for i, vx := range this.EarlierUptimes {
-		vy := that.EarlierUptimes[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Period{}
-			}
-			if q == nil {
-				q = &Period{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.FirstDowntimeMs != that.FirstDowntimeMs {
-		return false
-	}
-	if this.IsAcknowledged != that.IsAcknowledged {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RelayUptime) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RelayUptime)
 	if !ok {
 		return false
 	}
@@ -7753,88 +7677,8 @@ func (m *KeepAliveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RelayUptime != nil {
-		size, err := m.RelayUptime.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
-	}
 	if m.SentAtUptimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtUptimeMs))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *RelayUptime) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RelayUptime) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RelayUptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsAcknowledged {
-		i--
-		if m.IsAcknowledged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.FirstDowntimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDowntimeMs))
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.EarlierUptimes) > 0 {
-		for iNdEx := len(m.EarlierUptimes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.EarlierUptimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
-	if m.DowntimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DowntimeMs))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.UptimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -9373,38 +9217,6 @@ func (m *KeepAliveRequest) SizeVT() (n int) {
 	_ = l
 	if m.SentAtUptimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtUptimeMs))
-	}
-	if m.RelayUptime != nil {
-		l = m.RelayUptime.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *RelayUptime) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.UptimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
-	}
-	if m.DowntimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DowntimeMs))
-	}
-	if len(m.EarlierUptimes) > 0 {
-		for _, e := range m.EarlierUptimes {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.FirstDowntimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstDowntimeMs))
-	}
-	if m.IsAcknowledged {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18613,204 +18425,6 @@ func (m *KeepAliveRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayUptime", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.RelayUptime == nil {
-				m.RelayUptime = &RelayUptime{}
-			}
-			if err := m.RelayUptime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RelayUptime) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RelayUptime: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RelayUptime: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
-			}
-			m.UptimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UptimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DowntimeMs", wireType)
-			}
-			m.DowntimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DowntimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierUptimes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EarlierUptimes = append(m.EarlierUptimes, &Period{})
-			if err := m.EarlierUptimes[len(m.EarlierUptimes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstDowntimeMs", wireType)
-			}
-			m.FirstDowntimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstDowntimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAcknowledged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAcknowledged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1909,7 +1909,7 @@ type NetworkStatus struct {
 	RulesVersion uint32 `protobuf:"varint,18,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	// The version that an accepted ActivateRules is about to select; 0 for none.
 	NextRulesVersion uint32 `protobuf:"varint,19,opt,name=next_rules_version,json=nextRulesVersion,proto3" json:"next_rules_version,omitempty"`
-	// Recent outages of the ledger for which it still accepts a ReportService, oldest first.
+	// Recent outages of the ledger, and shared ones of relays, for which publishers should send a ReportService, oldest first.
 	UnobservedPeriods []*Period `protobuf:"bytes,20,rep,name=unobserved_periods,json=unobservedPeriods,proto3" json:"unobserved_periods,omitempty"`
 	AdminKey          []byte    `protobuf:"bytes,21,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
 	// The total of the refills that the panels' full budget could not hold. Sentinels may spend its increase.
@@ -2304,13 +2304,13 @@ type Payment struct {
 	Amount  uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// True when the amount waits for a verdict.
 	Held bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
-	// Observed time in the epoch that earned no pay: the relay was absent, suspended or in maintenance, or had sent no
-	// keepalive since an interruption of the ledger.
+	// Observed time in the epoch that earned no pay: the relay was absent, suspended or in maintenance, or no evidence
+	// covers it.
 	UnpaidMs int64 `protobuf:"varint,4,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
-	// Rules 3. Unpaid time of earlier epochs, whose settlements left it undecided. No unpaid_ms includes it. Time that an
+	// Unpaid time of earlier epochs, whose settlements left it undecided. No unpaid_ms includes it. Time that an
 	// earlier payment listed as unpaid, and that this one pays, is subtracted, so the value can be negative.
 	CarriedUnpaidMs int64 `protobuf:"varint,20,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
-	// Rules 3. Time in the epoch that neither amount nor unpaid_ms includes, because a keepalive can still decide it.
+	// Time in the epoch that neither amount nor unpaid_ms includes, because a keepalive can still decide it.
 	UndecidedMs   int64 `protobuf:"varint,21,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2400,10 +2400,9 @@ type StreamCharge struct {
 	RelayIds     []uint32 `protobuf:"varint,5,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
 	RelayAmounts []uint64 `protobuf:"varint,6,rep,packed,name=relay_amounts,json=relayAmounts,proto3" json:"relay_amounts,omitempty"`
 	SponsorId    uint32   `protobuf:"varint,7,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
-	// Service during unobserved time that amount includes, summed over the relays. It may lie in earlier epochs.
+	// Service that amount includes only because the publisher reported it, summed over the relays. It may lie in earlier epochs.
 	ReportedServiceMs int64 `protobuf:"varint,8,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
-	// Rules 3. Service in earlier epochs that amount includes, summed over the relays whose keepalive was overdue at their
-	// settlement and arrived within the grace.
+	// Service in earlier epochs that amount includes because of keepalives that were reported later, summed over the relays.
 	CarriedServiceMs int64 `protobuf:"varint,9,opt,name=carried_service_ms,json=carriedServiceMs,proto3" json:"carried_service_ms,omitempty"`
 	// Rules 3. The relays that served, and that the shortfall left without any pay.
 	UnpaidRelayIds []uint32 `protobuf:"varint,10,rep,packed,name=unpaid_relay_ids,json=unpaidRelayIds,proto3" json:"unpaid_relay_ids,omitempty"`

@@ -1568,8 +1568,8 @@ func (x *StreamUpdate) GetMaxOfflineMs() int64 {
 }
 
 // ReportService is a publisher's evidence that relays served during time that the ledger did not observe. Signed by the
-// streams' publisher key. The ledger ignores time outside NetworkStatus.unobserved_periods, and time up to the end of an
-// earlier record of the same relay and stream, so a report is safe to repeat.
+// streams' publisher key. The ledger widens each period to whole slots, and ignores time before its horizon, which
+// NetworkStatus.unobserved_periods hold back. A report is safe to repeat.
 type ReportService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.

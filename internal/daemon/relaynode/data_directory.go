@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	viewCacheName     = "ledger-view-2"
-	runFileName       = "runs.json"
-	heartbeatFileName = "heartbeat"
+	viewCacheName = "ledger-view-2"
+	runFileName   = "runs.json"
 	// legacyViewCacheName is the cache of the releases without a run file. Such a release writes it when it gets its
 	// routes, so the file shows that the run file may lack runs.
 	legacyViewCacheName = "ledger-view"

@@ -83,7 +83,7 @@ func (n *Node) connectLedger(ctx context.Context, config Config, cachePath strin
 		return err
 	}
 	n.View = view.New(view.Config{
-		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath, HeartbeatPath: config.getDataPath(heartbeatFileName),
+		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath,
 		IsAvailable: func() bool { return n.address.confirmAddress(ctx) }, Now: config.Now, Logger: config.Logger,
 	})
 	n.address.view = n.View

@@ -43,6 +43,10 @@ func (l *recordedLedger) addOutcome(outcome state.Outcome) {
 func (l *recordedLedger) GetState() *state.State { return l.State }
 
 func (l *recordedLedger) ApplyPresence(ids []protocol.RelayID, date *apiv1.ReportDate, downtimes []*apiv1.ReportedDowntime) {
+	if l.GetRulesVersion() >= state.SightingsRulesVersion {
+		l.addOutcome(l.RecordPresence(ids))
+		return
+	}
 	l.addOutcome(l.RecordDatedPresence(ids, date, downtimes...))
 }
 

@@ -30,11 +30,9 @@ type Calls struct {
 	listStandbyNodes                func() []apiv1connect.LedgerServiceClient
 	// nodeStartTimes maps a node's stub to a lower bound of the local time.Time at which its uptime was 0.
 	nodeStartTimes *sync.Map
-	// getRelayUptime is nil outside KeepAliveWithUptime.
-	getRelayUptime func() *apiv1.RelayUptime
 }
 
-// New returns the calls for a network with parameters. listStandbyNodes returns nodes that form a majority with the one in use.
+// New returns the calls for a network with parameters. listStandbyNodes returns every node but the one in use.
 func New(parameters *apiv1.Parameters, failover Failover, listStandbyNodes func() []apiv1connect.LedgerServiceClient) Calls {
 	return Calls{
 		failover: failover, listStandbyNodes: listStandbyNodes, nodeStartTimes: new(sync.Map),

@@ -3,6 +3,7 @@ package daemoncalls
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,13 +14,13 @@ import (
 )
 
 // KeepAlive tells the ledger that the relay whose node key is the client's key is present. It returns when one node has
-// answered. A node that then fails or is cut off loses the keepalive, so a majority of the nodes gets it.
+// answered. Presence needs the reports of two, whichever others fail, so every node gets it.
 func (c Calls) KeepAlive(ctx context.Context) error {
 	c.sendCopies(ctx)
 	pending, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { // A silent node can delay the call beyond the time of the next keepalive.
-		for retry.Sleep(pending, c.presenceInterval*4/5) == nil {
+		for retry.Sleep(pending, c.DrawKeepAliveDelay()) == nil {
 			c.sendCopies(ctx)
 		}
 	}()
@@ -29,10 +30,11 @@ func (c Calls) KeepAlive(ctx context.Context) error {
 	return c.failover(ctx, limits, c.sendKeepAlive)
 }
 
-// KeepAliveWithUptime is KeepAlive with a new result of getRelayUptime in each request. It calls that concurrently.
-func (c Calls) KeepAliveWithUptime(ctx context.Context, getRelayUptime func() *apiv1.RelayUptime) error {
-	c.getRelayUptime = getRelayUptime
-	return c.KeepAlive(ctx)
+// DrawKeepAliveDelay returns the time from one keepalive to the next, so that each slot gets one. The jitter keeps the
+// relays that reconnect together from calling together forever.
+func (c Calls) DrawKeepAliveDelay() time.Duration {
+	const schedulingMargin = 250 * time.Millisecond
+	return c.presenceInterval - schedulingMargin - rand.N(c.presenceInterval/10)
 }
 
 func (c Calls) getAttemptTimeout() time.Duration { return c.presenceInterval * 3 / 2 }
@@ -54,11 +56,8 @@ func (c Calls) sendKeepAlive(ctx context.Context, node apiv1connect.LedgerServic
 	if startTime, isKnown := c.nodeStartTimes.Load(node); isKnown {
 		request.SentAtUptimeMs = sentAt.Sub(startTime.(time.Time)).Milliseconds()
 	}
-	if c.getRelayUptime != nil {
-		request.RelayUptime = c.getRelayUptime()
-	}
 	response, err := node.KeepAlive(ctx, request)
-	if err != nil || response.UptimeMs == 0 { // A node of an earlier release sends no uptime.
+	if err != nil {
 		return err
 	}
 	c.nodeStartTimes.Store(node, sentAt.Add(-time.Duration(response.UptimeMs)*time.Millisecond))

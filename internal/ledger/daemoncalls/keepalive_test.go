@@ -39,7 +39,8 @@ func TestStandbyNodeGetsDatedCopiesWhileTheNodeInUseIsPaused(t *testing.T) {
 			func() []apiv1connect.LedgerServiceClient { return []apiv1connect.LedgerServiceClient{standby} })
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(calls.KeepAlive(t.Context())))
 		time.Sleep(time.Minute)
-		require.Len(t, standby.sentAtUptimesMs, 3)
-		require.Equal(t, []int64{0, 5800}, []int64{<-standby.sentAtUptimesMs, <-standby.sentAtUptimesMs})
+		require.GreaterOrEqual(t, len(standby.sentAtUptimesMs), 3)
+		require.Zero(t, <-standby.sentAtUptimesMs)
+		require.InDelta(t, 5700, <-standby.sentAtUptimesMs, 50)
 	})
 }

@@ -9,15 +9,13 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon/beacontest"
-	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // launchWithRelays returns a cluster of three members in epoch 1, with relays 1 to 3 present.
-func launchWithRelays(t *testing.T) *cluster {
-	c := newCluster(t, 3, beacontest.InsecureCurve{})
+func launchWithRelays(t *testing.T, version uint32) *cluster {
+	c := newClusterWithRules(t, 3, beacontest.InsecureCurve{}, version)
 	for id := 1; id <= 3; id++ {
 		nodeKey := machinetest.DeriveKey("relay", id)
 		c.submitAsAdmin(transaction.NewBody(&apiv1.JoinRelay{
@@ -27,7 +25,7 @@ func launchWithRelays(t *testing.T) *cluster {
 	}
 	c.launchNetwork(time.Second)
 	c.advanceTime(2 * time.Second)
-	c.applyEntry(machine.EncodePresence(1, []protocol.RelayID{1, 2, 3}))
+	c.reportPresence(1, 2, 3)
 	return c
 }
 
@@ -38,12 +36,12 @@ func (c *cluster) restartAllMembers(downtime time.Duration) {
 	}
 }
 
-// Every run of the ledger seals rounds, and ends before it records a keepalive.
+// Every run of the ledger seals rounds, and ends before it records a keepalive. Under rules 4 that is a shared outage.
 func TestRepeatedRestartsMakeNoRelayAbsent(t *testing.T) {
 	for _, downtime := range []time.Duration{0, time.Second, 3 * time.Second, 2 * testEpochLength} {
 		for _, uptime := range []time.Duration{300 * time.Millisecond, 2 * time.Second} {
 			t.Run(fmt.Sprintf("down %v, up %v", downtime, uptime), func(t *testing.T) {
-				c := launchWithRelays(t)
+				c := launchWithRelays(t, 3)
 				for range 100 {
 					c.restartAllMembers(downtime)
 					c.advanceTime(uptime)
@@ -61,11 +59,11 @@ func TestRepeatedRestartsMakeNoRelayAbsent(t *testing.T) {
 }
 
 func TestRepeatedRestartsHideNoRelayThatIsSilentAlone(t *testing.T) {
-	c := launchWithRelays(t)
+	c := launchWithRelays(t, 4)
 	for range 2 * testEpochLength / time.Second {
 		c.restartAllMembers(0)
 		c.advanceTime(time.Second)
-		c.applyEntry(machine.EncodePresence(1, []protocol.RelayID{2, 3}))
+		c.reportPresence(2, 3)
 	}
 	require.True(t, c.machine.GetState().GetRelay(1).Absent)
 	require.EqualValues(t, 1, c.machine.GetState().GetStatus().AbsentRelayCount)

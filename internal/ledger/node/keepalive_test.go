@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"bytes"
+	"context"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/platform/transport"
@@ -16,26 +20,62 @@ import (
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
-func TestMajorityOfNodesReportsAKeepaliveWithItsDate(t *testing.T) {
+func listSightings(t *testing.T, cluster *ledgertest.Cluster) (records []history.Record) {
+	var export bytes.Buffer
+	require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
+	records, err := history.ParseExport(export.Bytes())
+	require.NoError(t, err)
+	return slices.DeleteFunc(records, func(record history.Record) bool { return record.Sightings == nil })
+}
+
+func TestAnyTwoNodesMakeARelayPresent(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 5})
+	cluster.Launch()
+	relay := cluster.AddRelay("127.0.0.1:1", 1000)
+	// The client prefers node 1, and reaches only that and the one that is last in its order.
+	members := []*apiv1.LedgerMember{cluster.GetMember(1), cluster.GetMember(2), cluster.GetMember(3), cluster.GetMember(4), cluster.GetMember(5)}
+	relayClient := cluster.NewClientWith(client.Config{Key: relay.NodeKey, PreferredNode: 1, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != members[0].ApiAddress && address != members[4].ApiAddress {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	cluster.WaitUntil("the relay is present", func() bool {
+		require.NoError(t, relayClient.KeepAlive(cluster.NewContext()))
+		record, err := cluster.Client.GetRelay(cluster.NewContext(), relay.ID)
+		require.NoError(t, err)
+		return !record.Absent
+	})
+}
+
+func TestKeepalivesToNodesWithoutAQuorumAreReportedLater(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 5})
 	relayClient := cluster.NewClient(cluster.AddRelay("127.0.0.1:1", 1000).NodeKey)
-	start := cluster.GetStatus()
-	cluster.WaitUntil("three nodes have reported the relay", func() bool {
-		require.NoError(t, relayClient.KeepAlive(cluster.NewContext()))
-		var export bytes.Buffer
-		require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
-		records, err := history.ParseExport(export.Bytes())
-		require.NoError(t, err)
+	cluster.Launch()
+	require.NoError(t, relayClient.KeepAlive(cluster.NewContext()))
+	stoppedIDs := cluster.GetRunningIDs()[2:]
+	for _, id := range stoppedIDs {
+		cluster.StopNode(id)
+	}
+	// The keepalives that count are sent after the nodes have noticed the loss, and the relay stops before the ledger returns.
+	time.Sleep(3 * time.Second)
+	startMs := time.Now().UnixMilli()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	require.Error(t, relayClient.KeepAlive(ctx))
+	for _, id := range stoppedIDs {
+		cluster.StartNode(id)
+	}
+	cluster.WaitUntil("two members have reported a slot of the outage", func() bool {
 		memberIDs := map[uint64]bool{}
-		for _, record := range records {
-			if date := record.Presence.GetDate(); date.GetSealedRound() > start.SealedRound {
-				require.Greater(t, date.MinTimeMs, start.TimeMs)
-				require.GreaterOrEqual(t, date.MaxTimeMs, date.MinTimeMs)
-				memberIDs[record.Presence.MemberId] = true
+		for _, record := range listSightings(t, cluster) {
+			if record.Sightings.TimeMs >= startMs {
+				memberIDs[record.MemberID] = true
 			}
 		}
-		return len(memberIDs) >= 3
+		return len(memberIDs) >= 2
 	})
 }
 

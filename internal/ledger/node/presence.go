@@ -9,130 +9,156 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/state/pay/evidence"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// An urgent report waits a tenth of the interval within these limits, which gathers the relays that return together.
-// The upper one is well below a keepalive's timeout.
 const (
-	minUrgentPresenceDelay = 100 * time.Millisecond
-	maxUrgentPresenceDelay = time.Second
+	// An early or repeated report waits a tenth of the interval within these limits, which gathers the relays that return
+	// together. The upper one is well below a keepalive's timeout.
+	minReportDelay = 100 * time.Millisecond
+	maxReportDelay = time.Second
+	// maxPendingSlots is three epochs of the default length. The publishers report the service in a longer outage.
+	maxPendingSlots = 180
 )
 
-// presenceReport holds the relays that sent this node a keepalive since its last report.
-type presenceReport struct {
-	heardAt   map[protocol.RelayID]time.Time
-	downtimes map[protocol.RelayID]*apiv1.ReportedDowntime
-	// done is closed once the report is applied, or has failed with err.
-	done chan struct{}
-	err  error
+// slotReport holds the relays that sent this node a keepalive in one slot, and that it has not reported yet.
+type slotReport struct {
+	startMs, endMs int64
+	relayIDs       map[protocol.RelayID]struct{}
+	// waiters each receive the result of the next attempt.
+	waiters []chan<- error
 }
 
-func newPresenceReport() *presenceReport {
-	return &presenceReport{heardAt: map[protocol.RelayID]time.Time{}, downtimes: map[protocol.RelayID]*apiv1.ReportedDowntime{}, done: make(chan struct{})}
-}
-
-func (r *presenceReport) listDowntimes() []*apiv1.ReportedDowntime {
-	return slices.Collect(maps.Values(r.downtimes))
-}
-
-func (r *presenceReport) finish(err error) {
-	r.err = err
-	close(r.done)
-}
-
-var errStaleKeepalive = errors.New("the keepalive is too old to be reported")
-
-// presenceCollector turns keepalives into reports.
+// presenceCollector turns keepalives into one report for each slot, and repeats that until the ledger has taken it.
 type presenceCollector struct {
-	mutex   sync.Mutex
-	next    *presenceReport
-	urgent  chan struct{}
+	interval, grace time.Duration
+	// findSlot returns the bounds of the present slot.
+	findSlot func() (startMs, endMs int64)
+	// submit returns an error if the report should be repeated.
+	submit func(context.Context, *slotReport) error
+
+	mutex sync.Mutex
+	// pending has the reports by their startMs.
+	pending map[int64]*slotReport
 	delayed map[protocol.RelayID]delayedSeries
 }
 
 // delayedSeries holds the arrival times of a relay's delayed keepalives, which are at most a grace apart.
 type delayedSeries struct{ firstAt, lastAt time.Time }
 
-func newPresenceCollector() *presenceCollector {
-	return &presenceCollector{next: newPresenceReport(), urgent: make(chan struct{}, 1), delayed: map[protocol.RelayID]delayedSeries{}}
+func newPresenceCollector(parameters *apiv1.Parameters, findSlot func() (int64, int64), submit func(context.Context, *slotReport) error) *presenceCollector {
+	return &presenceCollector{
+		interval: genesis.GetPresenceInterval(parameters), grace: genesis.GetPresenceGrace(parameters), findSlot: findSlot, submit: submit,
+		pending: map[int64]*slotReport{}, delayed: map[protocol.RelayID]delayedSeries{},
+	}
 }
 
 // acceptDelayed reports whether a keepalive that is over an interval old counts. A socket's backlog arrives at once, and may have
 // outlived its relay. A slow path keeps delivering them.
-func (p *presenceCollector) acceptDelayed(id protocol.RelayID, interval, grace time.Duration) bool {
+func (p *presenceCollector) acceptDelayed(id protocol.RelayID) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	series, now := p.delayed[id], time.Now()
-	if now.Sub(series.lastAt) > grace {
+	if now.Sub(series.lastAt) > p.grace {
 		series.firstAt = now
 	}
 	series.lastAt = now
 	p.delayed[id] = series
-	return now.Sub(series.firstAt) >= interval/2
+	return now.Sub(series.firstAt) >= p.interval/2
 }
 
-// record notes a keepalive, which a restart or an election can still lose. An overdue relay cannot afford that, so it
-// is reported early, and record returns the outcome of that report: after an error the relay tries another node.
-// downtime may be nil.
-func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool, downtime *apiv1.ReportedDowntime) error {
+// record notes a keepalive. An overdue relay should be present soon, so it is reported before the slot ends, and record
+// returns the result of the first attempt.
+func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool) error {
+	startMs, endMs := p.findSlot()
 	p.mutex.Lock()
-	report := p.next
-	report.heardAt[id] = time.Now()
-	if downtime != nil {
-		report.downtimes[id] = downtime
-	}
-	p.mutex.Unlock()
-	if !isOverdue {
+	report := p.ensureReportLocked(startMs, endMs)
+	if report.relayIDs[id] = struct{}{}; !isOverdue {
+		p.mutex.Unlock()
 		return nil
 	}
+	result := make(chan error, 1)
+	report.waiters = append(report.waiters, result)
+	p.mutex.Unlock()
 	select {
-	case p.urgent <- struct{}{}:
-	default:
-	}
-	select {
-	case <-report.done:
-		return report.err
+	case err := <-result:
+		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-type submitPresenceFunc func(relayIDs []protocol.RelayID, downtimes []*apiv1.ReportedDowntime, onDone func(error))
+func (p *presenceCollector) ensureReportLocked(startMs, endMs int64) *slotReport {
+	report := p.pending[startMs]
+	if report == nil {
+		report = &slotReport{startMs: startMs, endMs: endMs, relayIDs: map[protocol.RelayID]struct{}{}}
+		if p.pending[startMs] = report; len(p.pending) > maxPendingSlots {
+			oldestMs := slices.Min(slices.Collect(maps.Keys(p.pending)))
+			p.pending[oldestMs].notifyWaiters(errors.New("too many slots wait for their report"))
+			delete(p.pending, oldestMs)
+		}
+	}
+	return report
+}
 
-// run calls submit at least once per interval in which a keepalive arrived. submit must not block.
-func (p *presenceCollector) run(ctx context.Context, interval time.Duration, submit submitPresenceFunc) {
-	ticker := time.NewTicker(interval)
+func (r *slotReport) notifyWaiters(err error) {
+	for _, waiter := range r.waiters {
+		waiter <- err
+	}
+	r.waiters = nil
+}
+
+// run submits reports until ctx ends.
+func (p *presenceCollector) run(ctx context.Context) {
+	ticker := time.NewTicker(min(max(p.interval/10, minReportDelay), maxReportDelay))
 	defer ticker.Stop()
-	var urgentTimer <-chan time.Time
+	var currentMs int64
+	var earlyCount int
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-p.urgent:
-			if urgentTimer == nil {
-				urgentTimer = time.After(min(max(interval/10, minUrgentPresenceDelay), maxUrgentPresenceDelay))
-			}
-			continue
-		case <-urgentTimer:
 		case <-ticker.C:
 		}
-		urgentTimer = nil
-		report := p.takeReport()
-		// The ledger dates a keepalive by its report, so one that waited through a pause of this node would pay a dead relay.
-		maps.DeleteFunc(report.heardAt, func(_ protocol.RelayID, heardAt time.Time) bool { return time.Since(heardAt) > 2*interval })
-		if len(report.heardAt) == 0 {
-			report.finish(errStaleKeepalive)
-			continue
+		if startMs, _ := p.findSlot(); startMs != currentMs {
+			currentMs, earlyCount = startMs, 0
 		}
-		submit(slices.Collect(maps.Keys(report.heardAt)), report.listDowntimes(), report.finish)
+		var err error
+		// The ledger takes a limited number for each slot. The last one, and one with a straggler, must fit.
+		for _, report := range p.takeDueReports(currentMs, earlyCount < evidence.MaxReportsPerSlot-2) {
+			if err == nil { // The later ones would fail too.
+				err = p.submit(ctx, report)
+			}
+			if report.notifyWaiters(err); err != nil {
+				p.restoreReport(report)
+			} else if report.startMs == currentMs {
+				earlyCount++
+			}
+		}
 	}
 }
 
-func (p *presenceCollector) takeReport() *presenceReport {
+// takeDueReports returns those of every slot but the one that starts at currentMs, and that one if it has waiters and
+// allowsEarly. They are oldest first.
+func (p *presenceCollector) takeDueReports(currentMs int64, allowsEarly bool) (due []*slotReport) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	report := p.next
-	p.next = newPresenceReport()
-	return report
+	maps.DeleteFunc(p.delayed, func(_ protocol.RelayID, series delayedSeries) bool { return time.Since(series.lastAt) > p.grace })
+	for _, startMs := range slices.Sorted(maps.Keys(p.pending)) {
+		if report := p.pending[startMs]; startMs != currentMs || allowsEarly && len(report.waiters) > 0 {
+			due = append(due, report)
+			delete(p.pending, startMs)
+		}
+	}
+	return due
+}
+
+func (p *presenceCollector) restoreReport(failed *slotReport) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	report := p.ensureReportLocked(failed.startMs, failed.endMs)
+	maps.Copy(failed.relayIDs, report.relayIDs)
+	report.relayIDs = failed.relayIDs
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // quorumMonitor tells whether this node's state is current, by passing a read barrier a few times a second. Calls
-// that take no barrier of their own (watches and keepalives) run only while it is.
+// that take no barrier of their own (watches) run only while it is.
 type quorumMonitor struct {
 	mutex sync.Mutex
 	// lost is closed while the node is out of contact, and replaced when contact returns.

@@ -10,15 +10,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/attestation"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // reportQueueLength holds several rounds of reports from every peer. A dropped report is repeated a round later.
@@ -159,9 +156,4 @@ func (r *roundRunner) step(log *replica.Replica, current *summary, isLeader bool
 		log.Broadcast(actions.Broadcast)
 	}
 	return actions.Timeout, nil
-}
-
-// attest signs body as this member.
-func (s *service) attest(kind identity.Domain, body []byte) *apiv1.Attestation {
-	return attestation.Sign(s.config.Key, s.id, s.ledger.summary.Load().view.Scope, kind, body)
 }

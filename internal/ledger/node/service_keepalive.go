@@ -2,28 +2,29 @@ package node
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/state/pay/evidence"
+	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // datedPresenceRulesVersion is the first version of the rules that reads the date of a presence report.
 const datedPresenceRulesVersion = 3
 
+// KeepAlive records the keepalive also without a quorum, and then returns an error.
 func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest) (*apiv1.KeepAliveResponse, error) {
 	nodeKey, err := getCaller(ctx).getKey()
 	if err != nil {
 		return nil, newError(connect.CodeUnauthenticated, "KeepAlive needs the relay's node key as the TLS client certificate: %w", err)
-	}
-	if err := s.requireQuorum(); err != nil {
-		return nil, err
 	}
 	response := &apiv1.KeepAliveResponse{UptimeMs: time.Since(s.rounds.startTime).Milliseconds()}
 	var relay *apiv1.Relay
@@ -39,47 +40,49 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 		}
 	}
 	// A request can wait in a socket through a partition or a pause of this node, and outlive its relay.
-	interval := genesis.GetPresenceInterval(s.config.Genesis.Parameters)
-	isDelayed := request.SentAtUptimeMs != 0 && request.SentAtUptimeMs < response.UptimeMs-interval.Milliseconds()
-	if isDelayed && !s.presence.acceptDelayed(protocol.RelayID(relay.Id), interval, genesis.GetPresenceGrace(s.config.Genesis.Parameters)) {
+	isDelayed := request.SentAtUptimeMs != 0 && request.SentAtUptimeMs < response.UptimeMs-s.presence.interval.Milliseconds()
+	if isDelayed && !s.presence.acceptDelayed(protocol.RelayID(relay.Id)) {
 		response.IsStale = true
 		return response, nil
 	}
-	isOverdue = isOverdue || relay.Absent
-	downtime := s.convertRelayUptime(relay.Id, request.RelayUptime, isOverdue)
-	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || downtime != nil, downtime); err != nil {
+	quorumError := s.requireQuorum()
+	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), (isOverdue || relay.Absent) && quorumError == nil); err != nil {
 		return nil, newError(connect.CodeUnavailable, "node %d could not report relay %d: %w", s.id, relay.Id, err)
+	}
+	if quorumError != nil {
+		return nil, quorumError
 	}
 	return response, nil
 }
 
-func (s *service) submitPresence(relayIDs []protocol.RelayID, downtimes []*apiv1.ReportedDowntime, onDone func(error)) {
-	s.replica.Submit(machine.EncodeDatedPresence(s.id, relayIDs, s.getReportDate(), downtimes...), func(_ any, err error) { onDone(err) })
+// findSlot uses the clocks that date a seal.
+func (s *service) findSlot() (startMs, endMs int64) {
+	return timeset.NewSlots(s.config.Genesis.Parameters, s.ledger.summary.Load().status.GetLaunchTimeMs()).Find(s.estimateSealTime().UnixMilli())
 }
 
-// convertRelayUptime returns the relay's last stop in the ledger's time, or nil if that cannot affect its pay. While a seal
-// is late, isOverdue can be false after a stop of any length.
-func (s *service) convertRelayUptime(relayID uint32, uptime *apiv1.RelayUptime, isOverdue bool) *apiv1.ReportedDowntime {
-	hasNewStop := !uptime.GetIsAcknowledged() && (uptime.GetDowntimeMs() > 0 || len(uptime.GetEarlierUptimes()) > 0)
-	if uptime == nil || !isOverdue && !hasNewStop {
-		return nil
+// submitPresence returns nil also for a report that the ledger will never take.
+func (s *service) submitPresence(ctx context.Context, report *slotReport) error {
+	if err := s.requireQuorum(); err != nil { // A node that lags may have old presence indexes, or an old lineage.
+		return err
 	}
-	sealTimeMs, date := int64(s.ledger.summary.Load().view.Time), s.getReportDate()
-	if date == nil || !isOverdue && date.MaxTimeMs-sealTimeMs <= 2*s.config.Genesis.Parameters.RoundMs {
-		return nil
+	current, relayIDs := s.ledger.summary.Load(), slices.Collect(maps.Keys(report.relayIDs))
+	var entry []byte
+	if current.status.GetRulesVersion() >= state.SightingsRulesVersion {
+		var sightings *apiv1.Sightings
+		s.ledger.read(func(ledger *state.State) { sightings = ledger.NewSightings(report.startMs, relayIDs) })
+		entry = machine.EncodeSightings(s.config.Key, s.id, current.view.Scope, sightings)
+	} else if s.estimateSealTime().UnixMilli()-report.endMs <= s.presence.interval.Milliseconds() {
+		entry = machine.EncodeDatedPresence(s.id, relayIDs, s.getReportDate())
+	} else {
+		return nil // Earlier rules date a keepalive by its report, so this one would pay a dead relay.
 	}
-	nowMs := date.MaxTimeMs
-	if date.MinTimeMs > sealTimeMs { // Then it is extrapolated, and depends on no wall clock.
-		nowMs = date.MinTimeMs
+	ctx, cancel := context.WithTimeout(ctx, quorumLossTimeout)
+	defer cancel()
+	result, err := s.replica.Propose(ctx, entry)
+	if applied, _ := result.(machine.Applied); errors.Is(applied.Ignored, evidence.ErrFutureSlot) || errors.Is(applied.Ignored, machine.ErrUnsignedPresence) {
+		return applied.Ignored
 	}
-	endMs := max(0, nowMs-max(0, uptime.UptimeMs))
-	downtime := &apiv1.ReportedDowntime{RelayId: relayID, Period: &apiv1.Period{StartMs: max(0, endMs-max(0, uptime.DowntimeMs)), EndMs: endMs}}
-	downtime.FirstDowntimeMs = uptime.FirstDowntimeMs
-	for _, earlier := range uptime.EarlierUptimes[max(0, len(uptime.EarlierUptimes)-rules.MaxEarlierUptimes):] {
-		downtime.EarlierUptimes = append(downtime.EarlierUptimes,
-			&apiv1.Period{StartMs: max(0, nowMs+min(0, earlier.GetStartMs())), EndMs: max(0, nowMs+min(0, earlier.GetEndMs()))})
-	}
-	return downtime
+	return err
 }
 
 // getReportDate returns the date of a presence report that is made now, or nil under rules that read none.

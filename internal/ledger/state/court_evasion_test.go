@@ -172,7 +172,7 @@ func TestLedgerOutageEndsNoCaseAndReleasesNoMoney(t *testing.T) {
 	caseID := n.getAccused().OpenCaseId
 	n.SealAndReveal(n.GetTime().Add(8 * epochLength))
 	require.Equal(t, caseID, n.getAccused().OpenCaseId)
-	require.EqualValues(t, positionPay, n.getAccused().HeldPay)
+	require.EqualValues(t, positionPay+positionPay/30, n.getAccused().HeldPay, "the last sighting covers two slots of the outage")
 	require.EqualValues(t, courtStake, n.GetRelay(n.flaggerID).Stake)
 	require.Contains(t, n.Submit(owner, &apiv1.WithdrawStake{RelayId: uint32(leaverID)}).RejectionReason, "unbonding until")
 

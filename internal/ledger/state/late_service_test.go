@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -81,19 +80,6 @@ func TestReportedServiceOutlastsItsPosition(t *testing.T) {
 	}
 }
 
-func TestDepositCoversEarlierServiceFirst(t *testing.T) {
-	network := populateAndLaunch(statetest.NewNetwork(t, epochLength), 5, newOrder("quotes", 5, 5*600, 5*600+10))
-	updateMeteredStream(network, 2*5*600, 5)
-	runLedgerOutage(network, 200*time.Second)
-	network.AdvanceEpochs(1)
-	reportAllService(t, network)
-	network.AdvanceEpochs(1)
-	charge := getLastSettlement(network).Charges[0]
-	require.Equal(t, []uint64{202, 202, 202, 202, 202}, charge.RelayAmounts)
-	require.EqualValues(t, 2*5*600-10, charge.Shortfall)
-	require.NoError(t, network.CheckInvariants())
-}
-
 func TestReductionsApplyInTheEpochThatTheRelayShows(t *testing.T) {
 	requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
 		launchMeteredStream(network, 5).MustSubmit(owner, &apiv1.ReduceStake{RelayId: 1, Amount: 4000})
@@ -114,60 +100,6 @@ func TestUnobservedEpochsDoNotCountTowardAReduction(t *testing.T) {
 	after := network.GetRelay(1)
 	require.Equal(t, []uint64{largeStake, before.UnbondingStakeEpoch + 10, before.NextCapacityEpoch + 10},
 		[]uint64{after.Stake, after.UnbondingStakeEpoch, after.NextCapacityEpoch})
-}
-
-func TestEpochThatEndsBeforeTheFirstKeepaliveCostsNoPay(t *testing.T) {
-	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
-		updateMeteredStream(launchMeteredStream(network, 5), 2*5*600, 5)
-		runLedgerOutage(network, epochLength-10*time.Second)
-		// Relay 1 reconnects after the epoch's end, and relay 2 never does.
-		runOutage(network, 16*time.Second, 1, 2)
-		reportAllService(t, network)
-		runOutage(network, epochLength-6*time.Second, 2)
-		return slices.Equal(listTotalPaid(network)[:3], []uint64{600 + 2*600, 590, 600 + 2*600}) && getPayment(network.ListSettlements()[0], 1).GetUnpaidMs() == 0
-	})
-}
-
-func TestElectionsKeepNoDeadRelayPaidUntilItsReturn(t *testing.T) {
-	for _, interruptionCount := range []int{1, 5} {
-		requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
-			launchMeteredStream(network, 5).AdvanceTime(time.Minute)
-			for range interruptionCount {
-				runOutage(network, 30*time.Second, 1)
-				network.RecordInterruption()
-			}
-			runOutage(network, 30*time.Second, 1)
-			network.AdvanceEpochs(1)
-			// An absence is unpaid from one interval and one round after the last keepalive to one interval before the next.
-			amounts := listTotalPaid(network)
-			return int(amounts[1]-amounts[0]) == 30*interruptionCount+32-22 && amounts[1] == 600
-		})
-	}
-}
-
-func TestSilenceWithinTheGraceIsPaidDespiteElections(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	for range 3 {
-		runOutage(network, 10*time.Second, 1)
-		network.RecordInterruption()
-	}
-	network.AdvanceRound()
-	runOutage(network, 10*time.Second, 1) // Up to the keepalive that is due.
-	runLedgerOutage(network, time.Minute)
-	runOutage(network, 30*time.Second, 1)
-	network.AdvanceEpochs(1)
-	require.Equal(t, network.GetRelay(2).TotalPaid, network.GetRelay(1).TotalPaid)
-}
-
-func TestSilenceBeforeAndAfterAnOutageAddsUp(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	runOutage(network, 28*time.Second, 1)
-	runLedgerOutage(network, time.Minute)
-	runOutage(network, 28*time.Second, 1)
-	network.AdvanceEpochs(1)
-	const servedSeconds, graceSeconds = 600 - 28 - 60 - 28, 33
-	require.LessOrEqual(t, int(network.GetRelay(1).TotalPaid), servedSeconds+graceSeconds)
-	require.GreaterOrEqual(t, int(network.GetRelay(1).TotalPaid), servedSeconds)
 }
 
 func TestReplacedPublisherKeyReportsTheOutageBeforeItsReplacement(t *testing.T) {
@@ -236,7 +168,8 @@ func TestClaimsReachThePayForALateReport(t *testing.T) {
 			for _, deduction := range relay.Penalties.Deductions {
 				amountsByEpoch[deduction.Epoch] += deduction.Amount
 			}
-			return maps.Equal(amountsByEpoch, map[uint64]uint64{1: 400, 2: 200})
+			lateAmount := 200 - getCoveredOutageSeconds(network)
+			return maps.Equal(amountsByEpoch, map[uint64]uint64{1: 600 - lateAmount, 2: lateAmount})
 		})
 	}
 }
@@ -263,4 +196,18 @@ func TestLongRoundsLeaveNoServedTimeUnpaid(t *testing.T) {
 		runOutage(network, epochLength-time.Minute, 1)
 		require.Equal(t, isCorrect, network.GetRelay(1).TotalPaid >= 120, "rules %d", version)
 	}
+}
+
+func TestDepositCoversEarlierServiceFirst(t *testing.T) {
+	network := populateAndLaunch(statetest.NewNetwork(t, epochLength), 5, newOrder("quotes", 5, 5*600, 5*600+10))
+	updateMeteredStream(network, 2*5*600, 5)
+	runLedgerOutage(network, 200*time.Second)
+	network.AdvanceEpochs(1)
+	reportAllService(t, network)
+	network.AdvanceEpochs(1)
+	// Sightings covered 30 s of the outage, and the first settlement paid those.
+	charge := getLastSettlement(network).Charges[0]
+	require.Equal(t, []uint64{172, 172, 172, 172, 172}, charge.RelayAmounts)
+	require.EqualValues(t, 2*5*600-10, charge.Shortfall)
+	require.NoError(t, network.CheckInvariants())
 }

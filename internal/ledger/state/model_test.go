@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -20,84 +21,97 @@ import (
 
 const (
 	modelEpochMs = 20_000
-	// modelGrace is one round and the presence grace at that epoch length.
-	modelGrace = 6250 * time.Millisecond
-	// modelKeepaliveDeadlineMs is one presence interval and one round.
-	modelKeepaliveDeadlineMs = 1250
+	// A longer gap between two seals than one round and one slot is an outage.
+	modelMaxRoundLength = 1250 * time.Millisecond
+	modelSlotMs         = 1000
 	// An epoch that ends within modelServiceReportDelayMs of unobserved time is joined with the next one.
 	modelServiceReportDelayMs = 11_000
 )
 
 // payModel recomputes every settlement in exact arithmetic. It sees only what a watcher sees: it reads a route
-// again only when Outcome.Changes names it, and integrates the time of each assignment.
+// again only when Outcome.Changes names it. A presence report follows each seal.
 type payModel struct {
-	t       *rapid.T
-	network *statetest.Network
-	// hasAbsences turns equality into an upper bound, because the model does not backdate absence.
-	hasAbsences       bool
+	t                 *rapid.T
+	network           *statetest.Network
 	timeMs            int64
+	sealedRound       protocol.Round
 	unobservedUntilMs int64
 	settledEpoch      uint64
 	routes            map[protocol.StreamID][]uint32
 	isSlashed         map[uint32]bool
 	deposits          map[uint32]uint64
-	assignedMs        map[uint32]map[uint32]int64 // By stream, then by relay.
-	carriedMs         map[uint32]map[uint32]int64 // The previous epoch's undecided time.
+	settings          map[uint32]*apiv1.StreamSettings
+	// unpaidMs has the assigned time that no settlement has paid yet, by stream.
+	unpaidMs  map[uint32]map[relaySlot]int64
+	isCovered map[relaySlot]bool
 	// isEpochJoined is true if the previous epoch is joined with this one, so that the deposit covers their time alike.
 	isEpochJoined bool
-	// uncharged has the value of the assigned time of settled epochs, less the pay so far; by stream and relay.
-	uncharged map[[2]uint32]float64
+}
+
+type relaySlot struct {
+	relayID uint32
+	// slot is 0 at the launch.
+	slot int64
 }
 
 func (m *payModel) advanceTime(timeMs int64) {
-	m.timeMs = max(m.timeMs, min(timeMs, m.unobservedUntilMs))
-	for streamID, relayIDs := range m.routes {
-		for _, relayID := range relayIDs {
-			if relayID != 0 && timeMs > m.timeMs {
-				m.assignedMs[uint32(streamID)][relayID] += timeMs - m.timeMs
+	launchTimeMs := m.network.GetStatus().LaunchTimeMs
+	for startMs := max(m.timeMs, launchTimeMs); launchTimeMs != 0 && startMs < timeMs; {
+		slot := (startMs - launchTimeMs) / modelSlotMs
+		endMs := min(timeMs, launchTimeMs+(slot+1)*modelSlotMs)
+		for streamID, relayIDs := range m.routes {
+			for _, relayID := range relayIDs {
+				m.unpaidMs[uint32(streamID)][relaySlot{relayID, slot}] += endMs - startMs
 			}
 		}
+		startMs = endMs
 	}
 	m.timeMs = timeMs
 }
 
-// takeUndecidedTime advances to epochEndMs. Without absences it returns the assigned time after the keepalives that a late
-// round made overdue, and leaves that out of assignedMs.
-func (m *payModel) takeUndecidedTime(epochEndMs int64) map[uint32]map[uint32]int64 {
-	if m.hasAbsences {
-		m.advanceTime(epochEndMs)
-		return nil
+func (m *payModel) recordSightings() {
+	slot := int64(math.Floor(float64(m.timeMs-m.network.GetStatus().LaunchTimeMs) / modelSlotMs))
+	for relayID := uint32(1); int(relayID) <= m.network.GetRelayCount(); relayID++ {
+		for covered := slot - 1; covered <= slot+1 && !m.network.Silent[protocol.RelayID(relayID)]; covered++ {
+			m.isCovered[relaySlot{relayID, covered}] = true
+		}
 	}
-	m.advanceTime(min(epochEndMs, m.timeMs+modelKeepaliveDeadlineMs))
-	decidedMs, undecidedMs := m.assignedMs, map[uint32]map[uint32]int64{}
-	for streamID := range decidedMs {
-		undecidedMs[streamID] = map[uint32]int64{}
+}
+
+// takePaidTime returns, by relay, the stream's covered time before the epoch that is being settled, and in it.
+func (m *payModel) takePaidTime(streamID uint32) (carriedMs, currentMs map[uint32]int64) {
+	carriedMs, currentMs = map[uint32]int64{}, map[uint32]int64{}
+	for key, durationMs := range m.unpaidMs[streamID] {
+		if !m.isCovered[key] {
+			continue
+		}
+		if delete(m.unpaidMs[streamID], key); m.isEpochJoined || key.slot*modelSlotMs >= int64(m.settledEpoch-1)*modelEpochMs {
+			currentMs[key.relayID] += durationMs
+		} else {
+			carriedMs[key.relayID] += durationMs
+		}
 	}
-	m.assignedMs = undecidedMs
-	m.advanceTime(epochEndMs)
-	m.assignedMs = decidedMs
-	return undecidedMs
+	return carriedMs, currentMs
 }
 
 func (m *payModel) observe(outcome state.Outcome) {
 	for _, event := range outcome.Events {
 		if settlement := event.GetEpochSettled(); settlement != nil {
-			undecidedMs := m.takeUndecidedTime(settlement.EpochEndMs)
+			m.advanceTime(settlement.EpochEndMs)
 			m.checkSettlement(settlement)
-			m.carriedMs, m.isEpochJoined = undecidedMs, settlement.EpochEndMs < m.unobservedUntilMs+modelServiceReportDelayMs
-		}
-		if event.GetMembershipFrozen() != nil {
-			m.advanceTime(event.TimeMs)
-			for _, byRelay := range m.assignedMs {
-				clear(byRelay)
-			}
+			m.isEpochJoined = settlement.EpochEndMs < m.unobservedUntilMs+modelServiceReportDelayMs
 		}
 	}
 	m.advanceTime(int64(m.network.GetTime()))
+	if round := m.network.GetSealedRound(); round != m.sealedRound {
+		m.sealedRound = round
+		m.recordSightings()
+	}
 	for _, streamID := range outcome.Changes.Streams {
-		m.routes[streamID] = m.network.GetStream(streamID).RelayIds
-		if m.assignedMs[uint32(streamID)] == nil {
-			m.assignedMs[uint32(streamID)] = map[uint32]int64{}
+		m.routes[streamID] = m.network.GetStream(streamID).GetRelayIds()
+		if m.unpaidMs[uint32(streamID)] == nil {
+			m.unpaidMs[uint32(streamID)] = map[relaySlot]int64{}
+			m.settings[uint32(streamID)] = m.network.GetStream(streamID).Settings
 		}
 	}
 	for _, event := range outcome.Events {
@@ -114,8 +128,8 @@ func (m *payModel) checkSettlement(settlement *apiv1.Settlement) {
 	for _, charge := range settlement.Charges {
 		charges[charge.StreamId] = charge
 	}
-	for streamID, byRelay := range m.assignedMs {
-		m.checkCharge(streamID, byRelay, charges[streamID])
+	for streamID := range m.unpaidMs {
+		m.checkCharge(streamID, charges[streamID])
 		for index, relayID := range charges[streamID].GetRelayIds() {
 			earnings[relayID] += charges[streamID].RelayAmounts[index]
 		}
@@ -127,8 +141,9 @@ func (m *payModel) checkSettlement(settlement *apiv1.Settlement) {
 	require.Empty(m.t, earnings)
 }
 
-func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, charge *apiv1.StreamCharge) {
-	settings, deposit := m.network.GetStream(protocol.StreamID(streamID)).Settings, m.deposits[streamID]
+func (m *payModel) checkCharge(streamID uint32, charge *apiv1.StreamCharge) {
+	carriedMs, currentMs := m.takePaidTime(streamID)
+	settings, deposit := m.settings[streamID], m.deposits[streamID]
 	require.LessOrEqual(m.t, charge.GetAmount(), deposit)
 	m.deposits[streamID] -= charge.GetAmount()
 	payPerMs := float64(settings.PayPerEpoch) / (float64(settings.RelayCount) * modelEpochMs)
@@ -137,20 +152,14 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 	if charge.GetCarriedServiceMs() > 0 {
 		tolerance++
 	}
-	if m.isEpochJoined {
-		for relayID, durationMs := range m.carriedMs[streamID] {
-			assignedMs[relayID] += durationMs
-		}
-		delete(m.carriedMs, streamID)
-	}
 	remainingDeposit := float64(deposit)
-	for _, durationsMs := range []map[uint32]int64{m.carriedMs[streamID], assignedMs} { // The deposit covers carried time first.
+	for _, durationsMs := range []map[uint32]int64{carriedMs, currentMs} { // The deposit covers carried time first.
 		var totalMs int64
 		for _, durationMs := range durationsMs {
 			totalMs += durationMs
 		}
 		coveredPayPerMs := payPerMs
-		if !m.hasAbsences && totalMs > 0 {
+		if totalMs > 0 {
 			coveredPayPerMs = min(payPerMs, max(0, remainingDeposit)/float64(totalMs))
 		}
 		for relayID, durationMs := range durationsMs {
@@ -161,19 +170,13 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		}
 		total += coveredPayPerMs * float64(totalMs)
 	}
-	if m.hasAbsences {
-		total += m.addCarriedValues(streamID, values, charge, payPerMs)
-	}
 	var sum uint64
 	for relayID, expected := range values {
 		amount := getShare(charge, relayID)
 		sum += amount
-		switch {
-		case m.isSlashed[relayID]:
+		if m.isSlashed[relayID] {
 			require.Zero(m.t, amount)
-		case m.hasAbsences:
-			require.Less(m.t, float64(amount), expected+tolerance)
-		default:
+		} else {
 			require.InDelta(m.t, expected, amount, tolerance, "stream %d, relay %d", streamID, relayID)
 		}
 	}
@@ -188,32 +191,15 @@ func getShare(charge *apiv1.StreamCharge, relayID uint32) uint64 {
 	return 0
 }
 
-// addCarriedValues raises each relay's element of values by the charge's carried service, up to the relay's uncharged
-// value. It returns the most that they can add in all.
-func (m *payModel) addCarriedValues(streamID uint32, values map[uint32]float64, charge *apiv1.StreamCharge, payPerMs float64) (sum float64) {
-	carriedValue := payPerMs * float64(charge.GetCarriedServiceMs())
-	for relayID := uint32(1); int(relayID) <= m.network.GetRelayCount(); relayID++ {
-		key := [2]uint32{streamID, relayID}
-		uncharged, wasAssigned := m.uncharged[key]
-		value, isAssigned := values[relayID]
-		if isAssigned || wasAssigned && carriedValue > 0 {
-			carried := min(carriedValue, max(0, uncharged))
-			m.uncharged[key] = max(0, uncharged) + value - float64(getShare(charge, relayID))
-			values[relayID], sum = value+carried, sum+carried
-		}
-	}
-	return min(carriedValue, sum)
-}
-
 // TestStateAgainstModel runs random histories on a network, and on a replica that is restored from a snapshot at
 // random times. It checks each settlement against payModel, and each rejection for side effects.
 func TestStateAgainstModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		network := statetest.NewNetwork(t, modelEpochMs*time.Millisecond)
 		model := &payModel{
-			t: t, network: network, hasAbsences: rapid.Bool().Draw(t, "hasAbsences"), timeMs: int64(network.GetTime()),
+			t: t, network: network, timeMs: int64(network.GetTime()),
 			routes: map[protocol.StreamID][]uint32{}, isSlashed: map[uint32]bool{}, deposits: map[uint32]uint64{},
-			assignedMs: map[uint32]map[uint32]int64{}, uncharged: map[[2]uint32]float64{},
+			settings: map[uint32]*apiv1.StreamSettings{}, unpaidMs: map[uint32]map[relaySlot]int64{}, isCovered: map[relaySlot]bool{},
 		}
 		network.Observe = model.observe
 		network.JoinRelays(rapid.IntRange(1, 10).Draw(t, "relayCount"), 2000)
@@ -244,7 +230,7 @@ func TestStateAgainstModel(t *testing.T) {
 		}
 		sealAfterJump := func(jumpMs int64) {
 			now := network.GetTime() + protocol.Timestamp(jumpMs)
-			if now.Sub(network.GetTime()) > modelGrace {
+			if now.Sub(network.GetTime()) > modelMaxRoundLength {
 				model.unobservedUntilMs = int64(now)
 			}
 			runOnBoth(func(n *statetest.Network) { n.Seal(now); n.ReportPresence(); n.Reveal(); n.AdvanceRound() })
@@ -264,7 +250,7 @@ func TestStateAgainstModel(t *testing.T) {
 			"create": createStream, "advance": advance, "advanceAgain": advance, "advanceOnceMore": advance,
 			"ledgerOutage": func(t *rapid.T) { sealAfterJump(rapid.Int64Range(-2000, 4*modelEpochMs).Draw(t, "jumpMs")) },
 			"lateRoundAcrossEpochEnd": func(t *rapid.T) {
-				jumpMs := rapid.Int64Range(2*modelKeepaliveDeadlineMs, modelGrace.Milliseconds()).Draw(t, "jumpMs")
+				jumpMs := rapid.Int64Range(modelSlotMs, 6*modelSlotMs).Draw(t, "jumpMs")
 				for int64(network.GetNextEpochEnd()-network.GetTime()) > jumpMs {
 					runOnBoth((*statetest.Network).AdvanceRound)
 				}
@@ -292,7 +278,7 @@ func TestStateAgainstModel(t *testing.T) {
 			},
 			"togglePresence": func(*rapid.T) {
 				relayID := protocol.RelayID(drawRelay())
-				network.Silent[relayID] = model.hasAbsences && !network.Silent[relayID]
+				network.Silent[relayID] = !network.Silent[relayID]
 			},
 			"accuse": func(*rapid.T) {
 				submit(statetest.DeriveNodeKey(protocol.RelayID(drawRelay())), &apiv1.FlagRelay{AccusedId: drawRelay(), Charge: apiv1.Charge_CHARGE_DROPPING})

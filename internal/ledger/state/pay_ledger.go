@@ -5,12 +5,26 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/pay"
+	"github.com/streamjury/streamjury/internal/ledger/state/pay/evidence"
 	"github.com/streamjury/streamjury/internal/ledger/state/pay/legacy"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // newPayRules returns those of s.rules.
-func (s *State) newPayRules() pay.Rules { return legacy.New(payLedger{s}, min(s.rules.version, 3)) }
+func (s *State) newPayRules() pay.Rules {
+	if s.rules.version >= SightingsRulesVersion {
+		return evidence.New(payLedger{s})
+	}
+	return legacy.New(payLedger{s}, s.rules.version)
+}
+
+// activateEvidence converts the pay records of rules 3.
+func (s *State) activateEvidence() {
+	activated := evidence.New(payLedger{s})
+	activated.Activate(legacy.New(payLedger{s}, 3).TakeOpenTenures())
+	s.pay = activated
+}
 
 // payLedger implements pay.Ledger and legacy.Ledger, which document each method, and keeps those methods out of State's API.
 type payLedger struct{ state *State }
@@ -86,6 +100,11 @@ func (l payLedger) GetJoinedEpochs(epoch uint64) (firstEpoch, lastEpoch uint64) 
 }
 
 func (l payLedger) IsPayFinal(epoch uint64) bool { return l.state.isPayFinal(epoch) }
+
+func (l payLedger) GetOldestDeductibleEpoch() uint64 {
+	firstEpoch, _ := l.state.getJoinedEpochs(l.state.getEarlierEpoch(rules.WindowEpochs))
+	return firstEpoch
+}
 
 func (l payLedger) EnsureEpochPay(r *statepb.RelayState) *apiv1.EpochPay {
 	return l.state.ensureEpochPay(l.getRelay(r))

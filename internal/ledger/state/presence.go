@@ -9,9 +9,16 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// RecordPresence is RecordDatedPresence for a report without a date.
+// RecordPresence is for a simulation without ledger nodes: all of them have heard from relayIDs at the ledger's time.
 func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
-	return s.RecordDatedPresence(relayIDs, nil)
+	if s.rules.version < SightingsRulesVersion {
+		return s.RecordDatedPresence(relayIDs, nil)
+	}
+	report := s.NewSightings(s.header.TimeMs, relayIDs)
+	for _, member := range s.header.Members {
+		_ = s.applySightings(member.Id, report) // A repeat within the slot adds nothing.
+	}
+	return s.takeOutcome()
 }
 
 // RecordDatedPresence applies one node's report under rules 1 to 3. It ignores unknown relays.

@@ -49,9 +49,7 @@ func (s *State) GetStatus() *apiv1.NetworkStatus {
 	status.RulesVersion, status.NextRulesVersion, status.AdminKey = s.rules.version, s.header.NextRulesVersion, s.GetAdminKey().Bytes()
 	status.UnbudgetedDeliveriesPerEpoch, status.UnusedPanelMessages = s.court.GetAuditorBudget()
 	status.ChangeCount = s.header.ChangeCount
-	for _, unobserved := range s.header.UnobservedPeriods {
-		status.UnobservedPeriods = append(status.UnobservedPeriods, unobserved.Period.CloneVT())
-	}
+	status.UnobservedPeriods = s.pay.ListReportablePeriods()
 	return status
 }
 

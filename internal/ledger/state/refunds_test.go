@@ -10,25 +10,12 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 )
 
-func TestClosedStreamKeepsOnlyThePayForUndecidedTime(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	runLedgerOutage(network, time.Minute)
-	runOutage(network, 2*epochLength, 1)
-	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
-	runOutage(network, epochLength, 1)
-	require.EqualValues(t, 10+2+1+10+1, network.GetStream(1).Deposit, "an excused interval and round, a reclaimable interval, and the rounding of each")
-	require.NoError(t, network.CheckInvariants())
-	runOutage(network, 4*epochLength, 1)
-	require.Equal(t, 1<<30-network.GetStream(1).TotalPaid, network.GetStream(1).Refund)
-	require.NoError(t, network.CheckInvariants())
-}
-
 func TestClosedStreamKeepsOnlyThePayForUnreportedService(t *testing.T) {
 	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
 	runLedgerOutage(network, epochLength-10*time.Second)
 	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
 	network.AdvanceEpochs(1)
-	require.EqualValues(t, 5*(590+1), network.GetStream(1).Deposit)
+	require.EqualValues(t, 5*(590-30+1), network.GetStream(1).Deposit)
 	require.NoError(t, network.CheckInvariants())
 }
 

@@ -34,6 +34,9 @@ func (l *callbackLedger) ApplyBody(signer identity.PrivateKey, body *apiv1.Trans
 
 func (l *callbackLedger) ApplyPresence(relayIDs []protocol.RelayID, date *apiv1.ReportDate, downtimes []*apiv1.ReportedDowntime) {
 	l.apply(func(applied *state.State) state.Outcome {
+		if applied.GetRulesVersion() >= state.SightingsRulesVersion {
+			return applied.RecordPresence(relayIDs)
+		}
 		return applied.RecordDatedPresence(relayIDs, date, downtimes...)
 	})
 }

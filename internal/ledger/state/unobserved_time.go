@@ -24,10 +24,11 @@ func (s *State) getUnobservedEndMs() int64 {
 func (s *State) recordUnobservedTime(nowMs int64) {
 	header := s.header
 	if s.getUnobservedEndMs() <= header.TimeMs {
-		if !s.pay.IsOutage(nowMs) || header.LaunchTimeMs == 0 || nowMs <= header.LaunchTimeMs {
+		startMs, isOutage := s.pay.FindOutage(nowMs)
+		if !isOutage || header.LaunchTimeMs == 0 || nowMs <= header.LaunchTimeMs {
 			return
 		}
-		period := &apiv1.Period{StartMs: max(header.TimeMs, header.LaunchTimeMs)}
+		period := &apiv1.Period{StartMs: max(startMs, s.getUnobservedEndMs(), header.LaunchTimeMs)}
 		header.UnobservedPeriods = append(header.UnobservedPeriods, &statepb.UnobservedPeriod{Period: period})
 	}
 	last := header.UnobservedPeriods[len(header.UnobservedPeriods)-1]

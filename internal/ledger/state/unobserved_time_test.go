@@ -25,6 +25,15 @@ func runLedgerOutage(network *statetest.Network, duration time.Duration) {
 	}
 }
 
+// getCoveredOutageSeconds returns the time that sightings cover of an outage that starts and ends with a slot: two slots after
+// the last one, and one before the next.
+func getCoveredOutageSeconds(network *statetest.Network) uint64 {
+	if network.GetRulesVersion() <= lastLegacyVersion {
+		return 0
+	}
+	return 30
+}
+
 func newServiceReport(relayID protocol.RelayID, start, end protocol.Timestamp) *apiv1.ReportService {
 	return &apiv1.ReportService{Records: []*apiv1.ServiceRecord{
 		{RelayId: uint32(relayID), StreamIds: []uint32{1, 1, 99}, Period: &apiv1.Period{StartMs: int64(start), EndMs: int64(end)}},
@@ -38,7 +47,7 @@ func TestUnobservedTimeCostsTheSponsorNothingWithoutEvidence(t *testing.T) {
 		runLedgerOutage(network, 20*epochLength-110*time.Second)
 		runOutage(network, epochLength+10*time.Second, 1, 2, 3, 4, 5)
 		t.Logf("sponsor pays %d for 500 s of service", network.GetStream(1).TotalPaid)
-		return network.GetStream(1).TotalPaid == 500
+		return network.GetStream(1).TotalPaid == 500+5*getCoveredOutageSeconds(network)*2/3
 	})
 }
 
@@ -153,7 +162,7 @@ func TestReceiptsWithholdThePayForALedgerOutage(t *testing.T) {
 					var deduction *apiv1.PayDeduction
 					for _, deduction = range n.getAccused().Penalties.Deductions {
 						if deduction.Epoch == 2 {
-							require.EqualValues(t, positionPay*offset/epochLength, deduction.Amount, "no epoch loses more than its own pay")
+							require.EqualValues(t, positionPay*min(offset+20*time.Second, epochLength)/epochLength, deduction.Amount, "no epoch loses more than its own pay")
 						}
 					}
 					require.Equal(t, 10*positionPay-(deduction.Epoch-1)*deductible, deductedPay, "offset %v, claimDelay %v", offset, claimDelay)

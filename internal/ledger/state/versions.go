@@ -264,4 +264,6 @@ func (s *State) activateRules3() {
 }
 
 // activateRules4 converts a state of rules 3.
-func (s *State) activateRules4() {}
+func (s *State) activateRules4() {
+	s.activateEvidence()
+}

@@ -1,13 +1,10 @@
 package view
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +16,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/platform/transport"
-	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
 func TestRelayWhoseWatchDeliversNothingIsAbsentUntilItResumes(t *testing.T) {
@@ -97,33 +93,4 @@ func TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode(t *testing.T) {
 	t.Cleanup(tasks.Wait)
 	tasks.Go(func() { _ = returning.Run(t.Context()) })
 	cluster.WaitUntil("the relay is present again", func() bool { return !isAbsent() })
-}
-
-func TestLedgerRecordsTheDowntimeOfARestartedRelay(t *testing.T) {
-	cluster := ledgertest.Start(t, ledgertest.Config{})
-	cluster.Launch()
-	relay, heartbeatPath := cluster.AddRelay("127.0.0.1:1", 1_000_000), filepath.Join(t.TempDir(), "heartbeat")
-	require.NoError(t, os.WriteFile(heartbeatPath, nil, 0o600))
-	require.NoError(t, os.Chtimes(heartbeatPath, time.Time{}, time.Now().Add(-24*time.Hour)))
-	restarted := New(Config{
-		Client: cluster.NewClient(relay.NodeKey), Filter: NewRelayFilter(relay.NodeKey.Public()), HeartbeatPath: heartbeatPath, Logger: slog.New(slog.DiscardHandler),
-	})
-	var tasks sync.WaitGroup
-	t.Cleanup(tasks.Wait)
-	tasks.Go(func() { _ = restarted.Run(t.Context()) })
-	cluster.WaitUntil("a presence report has the downtime", func() bool {
-		var export bytes.Buffer
-		require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
-		records, err := history.ParseExport(export.Bytes())
-		require.NoError(t, err)
-		for _, record := range records {
-			if downtimes := record.Presence.GetDowntimes(); len(downtimes) > 0 {
-				require.EqualValues(t, relay.ID, downtimes[0].RelayId)
-				require.WithinDuration(t, time.Now().Add(-24*time.Hour), time.UnixMilli(downtimes[0].Period.StartMs), time.Hour)
-				require.WithinDuration(t, time.Now(), time.UnixMilli(downtimes[0].Period.EndMs), time.Hour)
-				return true
-			}
-		}
-		return false
-	})
 }

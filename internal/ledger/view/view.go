@@ -14,7 +14,6 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +33,6 @@ type Config struct {
 	Filter *apiv1.WatchFilter
 	// CachePath names the file that keeps the view across restarts. Empty disables the cache.
 	CachePath string
-	// HeartbeatPath names the file whose modification time dates a relay's stop. Empty leaves the start of a stop unknown.
-	HeartbeatPath string
 	// IsAvailable is asked before each keepalive of a relay; false withholds the keepalive. nil means always.
 	IsAvailable func() bool
 	// Now sets the network time until the ledger's is known. The default is time.Now.
@@ -197,23 +194,14 @@ func (v *View) sendKeepAlives(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	interval := genesis.GetPresenceInterval(joined.Parameters)
-	uptime := newUptimeTracker(v.config.HeartbeatPath, interval)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() { uptime.run(ctx) })
 	for {
-		// The jitter keeps the relays that reconnect together from calling together forever.
-		next := time.After(interval*4/5 + rand.N(interval/5))
+		next := time.After(v.config.Client.DrawKeepAliveDelay())
 		// A relay that lags refuses its new streams, which auditors excuse only while it is absent.
 		var updated <-chan struct{}
 		if snapshot := v.GetSnapshot(); v.proveLag(ctx, genesis.GetPresenceGrace(joined.Parameters)) {
 			updated = snapshot.superseded
 		} else if v.config.IsAvailable == nil || v.config.IsAvailable() {
-			stop := uptime.getLastStop()
-			if err := v.config.Client.KeepAliveWithUptime(ctx, uptime.getUptime); err == nil {
-				uptime.acknowledgeStop(stop)
-			} else if errors.Is(err, client.ErrInvalidRequest) {
+			if err := v.config.Client.KeepAlive(ctx); errors.Is(err, client.ErrInvalidRequest) {
 				v.config.Logger.Error("the ledger refused a keepalive; the relay is unpaid while absent", "error", err)
 			}
 		}

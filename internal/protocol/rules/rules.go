@@ -80,6 +80,3 @@ func GetExcusedRestart(epochLength time.Duration) time.Duration {
 // GetDowntimeWatch returns how long a juror follows a relay that is unreachable, or that has stopped failing, before it
 // votes. Three such juries outlast an excused outage and a restart.
 func GetDowntimeWatch(epochLength time.Duration) time.Duration { return epochLength / 2 }
-
-// MaxEarlierUptimes bounds RelayUptime.earlier_uptimes.
-const MaxEarlierUptimes = 16

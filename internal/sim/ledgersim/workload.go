@@ -217,5 +217,16 @@ func (l *workload) reportPresence() {
 			present = append(present, id)
 		}
 	}
-	l.sendRequest(func(p *process) { p.propose(machine.EncodePresence(p.node.id, present), func(error) {}) })
+	for range 2 { // Under rules 4 a sighting needs two members.
+		l.sendRequest(func(p *process) {
+			entry, source := machine.EncodePresence(p.node.id, present), p.machine.GetMachine()
+			if ledger := source.GetState(); ledger.GetRulesVersion() >= state.SightingsRulesVersion {
+				entry = machine.EncodeSightings(p.node.key, p.node.id, source.GetAttestationScope(), ledger.NewSightings(int64(ledger.GetTime()), present))
+			}
+			// A node reports only while its state is current.
+			if scope := source.GetAttestationScope(); scope.LineageID != 0 && scope == l.world.model.reference.GetAttestationScope() {
+				p.propose(entry, func(error) {})
+			}
+		})
+	}
 }

@@ -110,7 +110,7 @@ The excuse now also has its former limit (`computeMaxLostTime`), so those two fa
 Two limits remain, and neither is new. After a late round with a ledger fault, a grace of lost keepalives is excused, although the open bug normally explains one interval.
 `backdateReturn` trusts the report's date, so it excuses a node that dates too early. Both concern only the short run.
 
-Four networks with 30 faults each then showed [return-before-late-round-is-unpaid](return-before-late-round-is-unpaid.md), [late-round-lengthens-paid-stop](../late-round-lengthens-paid-stop.md), and two violations that nothing excuses:
+Four networks with 30 faults each then showed [return-before-late-round-is-unpaid](return-before-late-round-is-unpaid.md), [late-round-lengthens-paid-stop](late-round-lengthens-paid-stop.md), and two violations that nothing excuses:
 
 - A relay returned with an old disk while the three founders were wiped and cut off, and was unpaid for 5.3 s more than its downtime, until they were back. The check was wrong: neither that disk nor the
   relay's settings named another member. A run that forced it had 3.5 s too many, and none for a relay with its own disk. The downtime of such a relay now lasts until a founder answers

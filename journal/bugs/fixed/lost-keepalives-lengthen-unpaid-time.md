@@ -29,7 +29,7 @@ the time that an interruption hid stays undecided, also through an absence and a
 
 **Cost.** The ledger's nodes get twice the keepalives and relay connections with three members, and three times with five. A relay touches a file four times an interval.
 A closed stream of such a relay keeps its deposit for up to three more settlements. If the relay returns later than that, the time is unpaid but not listed as its absence, like
-unobserved time without a report. A relay that lies, or cannot date its outage, [gains that time](../late-round-lengthens-paid-stop.md).
+unobserved time without a report. A relay that lies, or cannot date its outage, [gains that time](late-round-lengthens-paid-stop.md).
 
 The history checker's `unobserved_time` allowed carried service only in the next settlement. It now allows a grace more while a relay that stopped next to a ledger fault stays down.
 

@@ -18,7 +18,7 @@ such a round then looks like one that returned at its end, and both are paid fro
 which breaks the stronger promise.
 
 **Second fix.** The relay [reports when it returned](lost-keepalives-lengthen-unpaid-time.md), which tells the two apart. One that was cut off instead of stopped has no date to report; see
-[late-round-lengthens-paid-stop](../late-round-lengthens-paid-stop.md).
+[late-round-lengthens-paid-stop](late-round-lengthens-paid-stop.md).
 
 **Cost.** In a round that is on time, a return is paid from up to a round later than before, which is still before the keepalive arrived.
 

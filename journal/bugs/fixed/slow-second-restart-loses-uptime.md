@@ -20,7 +20,7 @@ at the interruption, and a partition in place of one of the two stops.
 
 **Cost.** `carried_unpaid_ms` is negative if a settlement had listed the time as unpaid. A closed stream keeps the pay for that time until the relay returns, for at most three epochs:
 `TestClosedStreamKeepsOnlyThePayForUndecidedTime` expects one more interval. A relay that lies about its stops gains those periods. So does one that is cut off and restarts in one.
-A relay that serves only in a late round between two partitions [has no date](../late-round-lengthens-paid-stop.md), and is still unpaid for it.
+A relay that serves only in a late round between two partitions [has no date](late-round-lengthens-paid-stop.md), and is still unpaid for it.
 
 **Test.** `TestUptimeInALateRoundIsPaidAfterALongSecondOutage`, `TestClosedStreamKeepsReclaimablePayUntilTheReturnOrTheExpiry` and `TestUnpaidTimeMatchesTheTrueDowntime` in
 internal/ledger/state. The last draws stops, partitions, late rounds and an epoch's end. Before the fix 9 of 4,000 seeds underpaid and 21 overpaid, and after it none of 20,000.

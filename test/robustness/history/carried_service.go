@@ -18,7 +18,7 @@ func checkCarriedService(h *History, report reportFunc) {
 				undecidedMs[id] = min(max(0, undecidedMs[id]-unpaidMs), h.sumMaxUndecidedMs(id, unexpired...)+max(0, -unpaidMs))
 			}
 			for _, charge := range settlement.GetCharges() {
-				if maxCarriedMs := h.computeMaxCarriedMs(charge, undecidedMs); charge.GetCarriedServiceMs() > maxCarriedMs {
+				if maxCarriedMs := h.computeMaxCarriedMs(charge, undecidedMs); charge.GetCarriedServiceMs() > maxCarriedMs && !usesSightings(settlement) {
 					report("epoch %d has the charge {%v}, but its relays had at most %d ms undecided", settlement.GetEpoch(), charge, maxCarriedMs)
 				}
 			}

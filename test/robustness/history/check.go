@@ -35,6 +35,7 @@ var checks = []struct {
 	{"deposits", true, checkDeposits},
 	{"unobserved_time", true, checkUnobservedTime},
 	{"served_time", true, checkServedTime},
+	{"sightings", true, checkSightings},
 	{"stopped_time", true, checkStoppedTime},
 	{"closed_streams", true, checkClosedStreams},
 	{"refunds", true, checkRefunds},

@@ -228,6 +228,7 @@ var violatingChanges = []historyChange{
 		h.RelayOutages[1] = RelayOutage{Interval: newInterval(0, 12), RelayID: 2, IsRunning: true}
 	}},
 	{"ejections", "dead relay is ejected", func(h *History) { h.DeadRelayID = 2 }},
+	{"sightings", "pay without a report", func(h *History) { h.ListSettlements()[0].Status = &apiv1.NetworkStatus{RulesVersion: 4} }},
 	{"unpaid_time", "more than the downtime", func(h *History) { h.RelayOutages[0].Start += time.Second }},
 }
 

@@ -24,7 +24,9 @@ type Record struct {
 	Events        []*apiv1.Event
 	// SealTimeMs is 0 for a record that seals no round.
 	SealTimeMs int64
-	Presence   *apiv1.Presence
+	// Sightings is the report of member MemberID.
+	Sightings *apiv1.Sightings
+	MemberID  uint64
 	// ClosedStreamID is 0 unless the transaction is a CloseStream.
 	ClosedStreamID uint32
 }
@@ -80,7 +82,11 @@ func parseRecord(encoded []byte) (Record, error) {
 	err := errors.Join(proto.Unmarshal(encoded, &stored), proto.Unmarshal(stored.GetEntry(), &entry),
 		proto.Unmarshal(stored.GetOutcome(), &outcome), proto.Unmarshal(entry.GetTransaction().GetBody(), &body))
 	record := Record{Code: outcome.GetResult().GetRejectionCode(), TopUp: body.GetTopUpStream(), Events: outcome.GetEvents(), SealTimeMs: entry.GetSealRound().GetTimeMs()}
-	record.Presence, record.ClosedStreamID = entry.GetPresence(), body.GetCloseStream().GetStreamId()
+	record.ClosedStreamID = body.GetCloseStream().GetStreamId()
+	if attested := entry.GetSightings(); attested != nil {
+		record.Sightings, record.MemberID = new(apiv1.Sightings), attested.GetMemberId()
+		err = errors.Join(err, proto.Unmarshal(attested.GetBody(), record.Sightings))
+	}
 	if transaction := entry.GetTransaction(); transaction != nil {
 		record.TransactionID, record.SignerKey, record.IsTransfer = GetTransactionID(transaction), transaction.GetSignerKey(), body.GetTransfer() != nil
 	}

@@ -34,7 +34,7 @@ func (h *History) listReportPeriods() (periods []Interval) {
 			endMs := settlement.GetEpochEndMs()
 			return min(endMs, record.SealTimeMs)-max(endMs-h.Epoch.Milliseconds(), previousMs) > settlement.GetUnobservedMs()
 		}
-		if previousMs > 0 && (delay > h.getGrace() || delay > h.getRoundLength() && !slices.ContainsFunc(settlements, isObserved)) {
+		if previousMs > 0 && (delay > h.getGrace() || delay > h.getPresenceInterval() && h.usesSightingsAt(previousMs) || delay > h.getRoundLength() && !slices.ContainsFunc(settlements, isObserved)) {
 			periods = append(periods, Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs) + h.Epoch/4 + h.getGrace()})
 		}
 		previousMs = max(previousMs, record.SealTimeMs)
@@ -138,8 +138,17 @@ func checkDeposits(h *History, report reportFunc) {
 func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.StreamCharge) uint64 {
 	terms, epochMs := h.Streams[charge.GetStreamId()], h.Epoch.Milliseconds()
 	fullMs := uint64(int64(max(1, terms.RelayCount)) * epochMs)
-	servedMs := uint64(int64(terms.RelayCount)*(epochMs-settlement.GetUnobservedMs()) + charge.GetReportedServiceMs() + charge.GetCarriedServiceMs())
+	servedMs := uint64(int64(terms.RelayCount)*(epochMs-getUnwitnessedMs(settlement)) + charge.GetReportedServiceMs() + charge.GetCarriedServiceMs())
 	return (terms.PayPerEpoch*servedMs + fullMs - 1) / fullMs
+}
+
+// getUnwitnessedMs returns the epoch's time that only publishers can pay. Under rules 4 nodes report keepalives also for
+// unobserved time, and checkSightings judges its pay.
+func getUnwitnessedMs(settlement *apiv1.Settlement) int64 {
+	if usesSightings(settlement) {
+		return 0
+	}
+	return settlement.GetUnobservedMs()
 }
 
 // checkUnobservedTime requires the ledger to count outages beyond its grace as unobserved, and no time without a
@@ -156,6 +165,9 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		}
 		for _, charge := range settlement.GetCharges() {
 			id := charge.GetStreamId()
+			if usesSightings(settlement) && (charge.GetReportedServiceMs() == 0 || h.Streams[id].HasPublisher) {
+				continue
+			}
 			reportedMs[id] += charge.GetReportedServiceMs()
 			carriedMs, excusedMs := charge.GetCarriedServiceMs(), h.attributeExcusedMs(settlement, charge, recentMs[id], attributedMs)
 			if openMs := min(undecidedMs[id], recentMs[id]+excusedMs); carriedMs > 0 && carriedMs > openMs {

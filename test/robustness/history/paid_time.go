@@ -44,7 +44,8 @@ func checkEpochsWithoutService(h *History, report reportFunc) {
 			})
 			for _, charge := range settlement.GetCharges() {
 				index := slices.Index(charge.GetRelayIds(), outage.RelayID)
-				if index >= 0 && charge.GetRelayAmounts()[index] > 0 && (!mayBeReported || charge.GetReportedServiceMs() == 0) {
+				isLate := mayBeReported && (charge.GetReportedServiceMs() > 0 || usesSightings(settlement) && charge.GetCarriedServiceMs() > 0)
+				if index >= 0 && charge.GetRelayAmounts()[index] > 0 && !isLate {
 					report("epoch %d has the charge {%v} during the outage %+v", settlement.GetEpoch(), charge, outage)
 				}
 			}
@@ -116,7 +117,7 @@ func checkShares(h *History, report reportFunc) {
 	for settlementIndex, settlement := range settlements {
 		for _, charge := range settlement.GetCharges() {
 			for index, id := range charge.GetRelayIds() {
-				paidMs := h.Epoch.Milliseconds() - settlement.GetUnobservedMs() - findPayment(settlement, id).GetUnpaidMs()
+				paidMs := h.Epoch.Milliseconds() - getUnwitnessedMs(settlement) - findPayment(settlement, id).GetUnpaidMs()
 				paidMs -= min(max(0, paidMs), findPayment(settlements[settlementIndex+1], id).GetCarriedUnpaidMs())
 				if maxAmount := h.computeMaxShare(charge, paidMs); int64(charge.GetRelayAmounts()[index]) > maxAmount {
 					report("epoch %d has the charge {%v}, expected at most %d for the %d ms of relay %d", settlement.GetEpoch(), charge, maxAmount, paidMs, id)
@@ -204,11 +205,16 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 // late by more than the grace, or late while a fault may have kept a relay's keepalives away.
 func (h *History) sumMaxUnobservedTime(epoch Interval) (sum time.Duration) {
 	var previousMs int64
+	var previousEnd time.Duration
 	for _, record := range h.Export {
 		if previousMs > 0 && record.SealTimeMs > previousMs {
 			period := Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)}
-			if delay := period.End - period.Start - h.getRoundLength(); delay > h.getGrace() || delay > h.getRoundLength() && h.mayHaveUnheardRelay(h.widenByGrace(period)) {
-				sum += epoch.getOverlap(period)
+			if delay := period.End - period.Start - h.getRoundLength(); delay > h.getGrace() || delay > h.getPresenceInterval() && h.usesSightingsAt(previousMs) ||
+				delay > h.getRoundLength() && h.mayHaveUnheardRelay(h.widenByGrace(period)) {
+				if h.usesSightingsAt(previousMs) { // The outage starts with its slot, or at the end of the previous one.
+					period.Start = max(h.convertLedgerTime(h.getSlotStartMs(previousMs)), previousEnd)
+				}
+				sum, previousEnd = sum+epoch.getOverlap(period), period.End
 			}
 		}
 		previousMs = max(previousMs, record.SealTimeMs)

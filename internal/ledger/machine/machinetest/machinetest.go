@@ -18,6 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
@@ -143,4 +144,14 @@ func AttachWindows(view machine.View, seal *apiv1.SealRound, memberIDs ...int) {
 // WriteExport writes the history up to the last seal.
 func (l *Ledger) WriteExport(writer io.Writer) {
 	require.NoError(l.t, l.GetHistory().WriteExport(writer, l.Genesis, l.GetMachine().GetCheckpoint()))
+}
+
+// EncodePresence returns the entry in which member memberID reports that it hears from relayIDs at source's time.
+func EncodePresence(source *machine.Machine, memberID int, relayIDs []protocol.RelayID) []byte {
+	ledger := source.GetState()
+	if ledger.GetRulesVersion() < state.SightingsRulesVersion {
+		return machine.EncodePresence(protocol.ReplicaID(memberID), relayIDs)
+	}
+	report := ledger.NewSightings(int64(ledger.GetTime()), relayIDs)
+	return machine.EncodeSightings(DeriveKey("member", memberID), protocol.ReplicaID(memberID), source.GetAttestationScope(), report)
 }

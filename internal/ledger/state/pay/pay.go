@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/ledger/timeset"
 )
 
 // Rules keeps everything that it stores in the records of its Ledger. A tenure is the time for which one relay holds a position.
@@ -14,8 +15,8 @@ type Rules interface {
 	// BeginSeal and EndSeal enclose a seal with the time nowMs.
 	BeginSeal(nowMs int64)
 	EndSeal()
-	// IsOutage reports whether the time from the last seal to nowMs is unobserved.
-	IsOutage(nowMs int64) bool
+	// FindOutage reports whether the time from the last seal to nowMs is unobserved, and from when.
+	FindOutage(nowMs int64) (startMs int64, isOutage bool)
 	// AdvanceTime moves the ledger time forward to timeMs, which is at most the end of the epoch.
 	AdvanceTime(timeMs int64)
 
@@ -34,6 +35,8 @@ type Rules interface {
 	EndPrice(served *statepb.StreamState)
 	// RecordService takes a record from the stream's publisher.
 	RecordService(served *statepb.StreamState, record *apiv1.ServiceRecord)
+	// ListReportablePeriods returns the times for which publishers should send such records, oldest first.
+	ListReportablePeriods() []*apiv1.Period
 
 	// EndEpoch runs at the end of each epoch, and StartEpoch and StartStreamEpoch at the start of the next. From epoch 1 on,
 	// MeasureEpoch and then ListReserves run between them.
@@ -63,6 +66,13 @@ type Rules interface {
 // It completes the stream's ended_periods, reported_service_ms and carried_service_ms with all other time.
 type MeasureService func(charged *statepb.StreamState, holderMs []int64)
 
+// OpenTenure is time for which a relay held a position, and that the rules before an activation have not paid but still could.
+type OpenTenure struct {
+	StreamID, RelayID uint32
+	Times             timeset.Set
+	Price             *statepb.Price
+}
+
 // Ledger is the part of the state that Rules use. A getter returns nil for an unknown ID.
 type Ledger interface {
 	GetHeader() *statepb.StateHeader
@@ -82,10 +92,15 @@ type Ledger interface {
 	// AwaitsServiceReports reports whether the last outage is too recent for every publisher to have reported.
 	AwaitsServiceReports() bool
 
+	// RestartGrace counts the silence of a present relay from this round on.
+	RestartGrace(r *statepb.RelayState)
+
 	// GetJoinedEpochs returns the range of epochs that share an EpochPay with epoch.
 	GetJoinedEpochs(epoch uint64) (firstEpoch, lastEpoch uint64)
 	// IsPayFinal reports whether no claim or verdict can reach the pay for epoch after the current epoch.
 	IsPayFinal(epoch uint64) bool
+	// GetOldestDeductibleEpoch returns the first epoch whose pay a verdict can reach in the current epoch.
+	GetOldestDeductibleEpoch() uint64
 	// EnsureEpochPay and EnsureSponsorPay return the relay's record of the current epoch.
 	EnsureEpochPay(r *statepb.RelayState) *apiv1.EpochPay
 	EnsureSponsorPay(r *statepb.RelayState, sponsorID uint32) *apiv1.SponsorPay

@@ -67,7 +67,13 @@ type StateHeader struct {
 	// Rules 3. Of the launch time and the admin key.
 	AdminChangeNumber uint64 `protobuf:"varint,64,opt,name=admin_change_number,json=adminChangeNumber,proto3" json:"admin_change_number,omitempty"`
 	// Rules 4. The time of the last restore from a backup, or 0.
-	RestoredAtMs  int64 `protobuf:"varint,65,opt,name=restored_at_ms,json=restoredAtMs,proto3" json:"restored_at_ms,omitempty"`
+	RestoredAtMs int64 `protobuf:"varint,65,opt,name=restored_at_ms,json=restoredAtMs,proto3" json:"restored_at_ms,omitempty"`
+	// Rules 4. Evidence of service counts from this time on.
+	HorizonMs int64 `protobuf:"varint,100,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	// Rules 4. The times for which publishers should report service, oldest first. They hold the horizon back.
+	EvidenceGaps []*UnobservedPeriod `protobuf:"bytes,101,rep,name=evidence_gaps,json=evidenceGaps,proto3" json:"evidence_gaps,omitempty"`
+	// Rules 4. The reported slots that end after the horizon, oldest first.
+	OpenSlots     []*OpenSlot `protobuf:"bytes,102,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +311,150 @@ func (x *StateHeader) GetRestoredAtMs() int64 {
 	return 0
 }
 
+func (x *StateHeader) GetHorizonMs() int64 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
+}
+
+func (x *StateHeader) GetEvidenceGaps() []*UnobservedPeriod {
+	if x != nil {
+		return x.EvidenceGaps
+	}
+	return nil
+}
+
+func (x *StateHeader) GetOpenSlots() []*OpenSlot {
+	if x != nil {
+		return x.OpenSlots
+	}
+	return nil
+}
+
+// OpenSlot tallies the members' Sightings of one slot, in bitmaps like theirs.
+type OpenSlot struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartMs int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	// The relays that two members have reported.
+	SeenBitmap    []byte             `protobuf:"bytes,2,opt,name=seen_bitmap,json=seenBitmap,proto3" json:"seen_bitmap,omitempty"`
+	Reports       []*MemberSightings `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSlot) Reset() {
+	*x = OpenSlot{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSlot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSlot) ProtoMessage() {}
+
+func (x *OpenSlot) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSlot.ProtoReflect.Descriptor instead.
+func (*OpenSlot) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OpenSlot) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *OpenSlot) GetSeenBitmap() []byte {
+	if x != nil {
+		return x.SeenBitmap
+	}
+	return nil
+}
+
+func (x *OpenSlot) GetReports() []*MemberSightings {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+type MemberSightings struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MemberId    uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	ReportCount uint32                 `protobuf:"varint,2,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
+	// The relays that only this member has reported.
+	UnconfirmedBitmap []byte `protobuf:"bytes,3,opt,name=unconfirmed_bitmap,json=unconfirmedBitmap,proto3" json:"unconfirmed_bitmap,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MemberSightings) Reset() {
+	*x = MemberSightings{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberSightings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberSightings) ProtoMessage() {}
+
+func (x *MemberSightings) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberSightings.ProtoReflect.Descriptor instead.
+func (*MemberSightings) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberSightings) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *MemberSightings) GetReportCount() uint32 {
+	if x != nil {
+		return x.ReportCount
+	}
+	return 0
+}
+
+func (x *MemberSightings) GetUnconfirmedBitmap() []byte {
+	if x != nil {
+		return x.UnconfirmedBitmap
+	}
+	return nil
+}
+
 // SponsorChangeNumbers follows its Sponsor, unless both are 0. See StateHeader.change_count.
 type SponsorChangeNumbers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +466,7 @@ type SponsorChangeNumbers struct {
 
 func (x *SponsorChangeNumbers) Reset() {
 	*x = SponsorChangeNumbers{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +478,7 @@ func (x *SponsorChangeNumbers) String() string {
 func (*SponsorChangeNumbers) ProtoMessage() {}
 
 func (x *SponsorChangeNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +491,7 @@ func (x *SponsorChangeNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorChangeNumbers.ProtoReflect.Descriptor instead.
 func (*SponsorChangeNumbers) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SponsorChangeNumbers) GetAdmission() uint64 {
@@ -369,7 +519,7 @@ type Interruption struct {
 
 func (x *Interruption) Reset() {
 	*x = Interruption{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +531,7 @@ func (x *Interruption) String() string {
 func (*Interruption) ProtoMessage() {}
 
 func (x *Interruption) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +544,7 @@ func (x *Interruption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
 func (*Interruption) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Interruption) GetStartMs() int64 {
@@ -422,7 +572,7 @@ type PendingReplacement struct {
 
 func (x *PendingReplacement) Reset() {
 	*x = PendingReplacement{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +584,7 @@ func (x *PendingReplacement) String() string {
 func (*PendingReplacement) ProtoMessage() {}
 
 func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +597,7 @@ func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingReplacement.ProtoReflect.Descriptor instead.
 func (*PendingReplacement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingReplacement) GetAddedId() uint64 {
@@ -476,7 +626,7 @@ type JoinedEpochs struct {
 
 func (x *JoinedEpochs) Reset() {
 	*x = JoinedEpochs{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +638,7 @@ func (x *JoinedEpochs) String() string {
 func (*JoinedEpochs) ProtoMessage() {}
 
 func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +651,7 @@ func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedEpochs.ProtoReflect.Descriptor instead.
 func (*JoinedEpochs) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinedEpochs) GetFirstEpoch() uint64 {
@@ -529,7 +679,7 @@ type UnobservedPeriod struct {
 
 func (x *UnobservedPeriod) Reset() {
 	*x = UnobservedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +691,7 @@ func (x *UnobservedPeriod) String() string {
 func (*UnobservedPeriod) ProtoMessage() {}
 
 func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +704,7 @@ func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnobservedPeriod.ProtoReflect.Descriptor instead.
 func (*UnobservedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnobservedPeriod) GetPeriod() *v1.Period {
@@ -589,7 +739,7 @@ type PendingDraw struct {
 
 func (x *PendingDraw) Reset() {
 	*x = PendingDraw{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +751,7 @@ func (x *PendingDraw) String() string {
 func (*PendingDraw) ProtoMessage() {}
 
 func (x *PendingDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +764,7 @@ func (x *PendingDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDraw.ProtoReflect.Descriptor instead.
 func (*PendingDraw) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingDraw) GetRound() uint64 {
@@ -669,7 +819,7 @@ type DrawCandidate struct {
 
 func (x *DrawCandidate) Reset() {
 	*x = DrawCandidate{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +831,7 @@ func (x *DrawCandidate) String() string {
 func (*DrawCandidate) ProtoMessage() {}
 
 func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +844,7 @@ func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawCandidate.ProtoReflect.Descriptor instead.
 func (*DrawCandidate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrawCandidate) GetRelayId() uint32 {
@@ -770,7 +920,7 @@ type DrawStream struct {
 
 func (x *DrawStream) Reset() {
 	*x = DrawStream{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +932,7 @@ func (x *DrawStream) String() string {
 func (*DrawStream) ProtoMessage() {}
 
 func (x *DrawStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +945,7 @@ func (x *DrawStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStream.ProtoReflect.Descriptor instead.
 func (*DrawStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrawStream) GetStreamId() uint32 {
@@ -906,13 +1056,24 @@ type RelayState struct {
 	// Rules 3. See StateHeader.change_count. They are separate so that a leaked node key cannot delay its replacement.
 	MaintenanceChangeNumber uint64 `protobuf:"varint,34,opt,name=maintenance_change_number,json=maintenanceChangeNumber,proto3" json:"maintenance_change_number,omitempty"`
 	SettingsChangeNumber    uint64 `protobuf:"varint,35,opt,name=settings_change_number,json=settingsChangeNumber,proto3" json:"settings_change_number,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Rules 4. See Sightings; 0 for a withdrawn relay.
+	PresenceIndex uint32 `protobuf:"varint,100,opt,name=presence_index,json=presenceIndex,proto3" json:"presence_index,omitempty"`
+	// Rules 4. Each is a timeset.Set: what sightings cover, the part of that which settlements have measured, and the
+	// times in which the ledger followed the relay's presence, in which it owed service, and in which it was in maintenance.
+	CoveredTime     []int64 `protobuf:"varint,101,rep,packed,name=covered_time,json=coveredTime,proto3" json:"covered_time,omitempty"`
+	SettledTime     []int64 `protobuf:"varint,102,rep,packed,name=settled_time,json=settledTime,proto3" json:"settled_time,omitempty"`
+	TrackedTime     []int64 `protobuf:"varint,103,rep,packed,name=tracked_time,json=trackedTime,proto3" json:"tracked_time,omitempty"`
+	ServingTime     []int64 `protobuf:"varint,104,rep,packed,name=serving_time,json=servingTime,proto3" json:"serving_time,omitempty"`
+	MaintenanceTime []int64 `protobuf:"varint,105,rep,packed,name=maintenance_time,json=maintenanceTime,proto3" json:"maintenance_time,omitempty"`
+	// Rules 4. See Payment. It is 0 outside a settlement.
+	UndecidedMs   int64 `protobuf:"varint,106,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1085,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1098,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayState) GetRecord() *v1.Relay {
@@ -1157,6 +1318,55 @@ func (x *RelayState) GetSettingsChangeNumber() uint64 {
 	return 0
 }
 
+func (x *RelayState) GetPresenceIndex() uint32 {
+	if x != nil {
+		return x.PresenceIndex
+	}
+	return 0
+}
+
+func (x *RelayState) GetCoveredTime() []int64 {
+	if x != nil {
+		return x.CoveredTime
+	}
+	return nil
+}
+
+func (x *RelayState) GetSettledTime() []int64 {
+	if x != nil {
+		return x.SettledTime
+	}
+	return nil
+}
+
+func (x *RelayState) GetTrackedTime() []int64 {
+	if x != nil {
+		return x.TrackedTime
+	}
+	return nil
+}
+
+func (x *RelayState) GetServingTime() []int64 {
+	if x != nil {
+		return x.ServingTime
+	}
+	return nil
+}
+
+func (x *RelayState) GetMaintenanceTime() []int64 {
+	if x != nil {
+		return x.MaintenanceTime
+	}
+	return nil
+}
+
+func (x *RelayState) GetUndecidedMs() int64 {
+	if x != nil {
+		return x.UndecidedMs
+	}
+	return 0
+}
+
 // StakeReduction is stake that returns to its owner at the start of epoch.
 type StakeReduction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1168,7 +1378,7 @@ type StakeReduction struct {
 
 func (x *StakeReduction) Reset() {
 	*x = StakeReduction{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1390,7 @@ func (x *StakeReduction) String() string {
 func (*StakeReduction) ProtoMessage() {}
 
 func (x *StakeReduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1403,7 @@ func (x *StakeReduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StakeReduction.ProtoReflect.Descriptor instead.
 func (*StakeReduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StakeReduction) GetAmount() uint64 {
@@ -1223,7 +1433,7 @@ type UndecidedTime struct {
 
 func (x *UndecidedTime) Reset() {
 	*x = UndecidedTime{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1445,7 @@ func (x *UndecidedTime) String() string {
 func (*UndecidedTime) ProtoMessage() {}
 
 func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1458,7 @@ func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndecidedTime.ProtoReflect.Descriptor instead.
 func (*UndecidedTime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UndecidedTime) GetPeriod() *v1.Period {
@@ -1285,7 +1495,7 @@ type PendingReturn struct {
 
 func (x *PendingReturn) Reset() {
 	*x = PendingReturn{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1507,7 @@ func (x *PendingReturn) String() string {
 func (*PendingReturn) ProtoMessage() {}
 
 func (x *PendingReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1520,7 @@ func (x *PendingReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingReturn.ProtoReflect.Descriptor instead.
 func (*PendingReturn) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingReturn) GetRelayId() uint32 {
@@ -1344,7 +1554,7 @@ type StreamPrice struct {
 
 func (x *StreamPrice) Reset() {
 	*x = StreamPrice{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1566,7 @@ func (x *StreamPrice) String() string {
 func (*StreamPrice) ProtoMessage() {}
 
 func (x *StreamPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1579,7 @@ func (x *StreamPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPrice.ProtoReflect.Descriptor instead.
 func (*StreamPrice) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamPrice) GetStreamId() uint32 {
@@ -1397,7 +1607,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1619,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1632,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -1456,7 +1666,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1678,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1691,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1503,7 +1713,8 @@ type StreamState struct {
 	Record *v1.Stream             `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Smoothed deliveries per epoch of one position, plus one. Rules 1 balance the sum for each relay.
 	Weight uint64 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	// For each position, its relay's paid_ms when that relay's service period in this epoch began.
+	// For each position, its relay's paid_ms when that relay's service period in this epoch began. Under rules 4, the
+	// time from which it has held the position at the present price; 0 once that is behind the horizon.
 	PeriodStarts []int64        `protobuf:"varint,3,rep,packed,name=period_starts,json=periodStarts,proto3" json:"period_starts,omitempty"`
 	EndedPeriods []*EndedPeriod `protobuf:"bytes,4,rep,name=ended_periods,json=endedPeriods,proto3" json:"ended_periods,omitempty"`
 	RateReported bool           `protobuf:"varint,5,opt,name=rate_reported,json=rateReported,proto3" json:"rate_reported,omitempty"`
@@ -1541,13 +1752,16 @@ type StreamState struct {
 	// Rules 4. Absent until its first change.
 	RunLog                 *v1.RunLog `protobuf:"bytes,60,opt,name=run_log,json=runLog,proto3" json:"run_log,omitempty"`
 	MaxOfflineChangeNumber uint64     `protobuf:"varint,61,opt,name=max_offline_change_number,json=maxOfflineChangeNumber,proto3" json:"max_offline_change_number,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Rules 4. What the last settlement found after the horizon, and what has been added since.
+	Tenures         []*Tenure          `protobuf:"bytes,100,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	ReportedService []*ReportedService `protobuf:"bytes,101,rep,name=reported_service,json=reportedService,proto3" json:"reported_service,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1773,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1786,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1750,6 +1964,142 @@ func (x *StreamState) GetMaxOfflineChangeNumber() uint64 {
 	return 0
 }
 
+func (x *StreamState) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
+func (x *StreamState) GetReportedService() []*ReportedService {
+	if x != nil {
+		return x.ReportedService
+	}
+	return nil
+}
+
+// Tenure is the ended time for which a relay held a position at one price. times is a timeset.Set.
+type Tenure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Times         []int64                `protobuf:"varint,2,rep,packed,name=times,proto3" json:"times,omitempty"`
+	Price         *Price                 `protobuf:"bytes,3,opt,name=price,proto3" json:"price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Tenure) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *Tenure) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *Tenure) GetPrice() *Price {
+	if x != nil {
+		return x.Price
+	}
+	return nil
+}
+
+// ReportedService is the time that the stream's publisher has reported for a relay, and the part that settlements have measured.
+type ReportedService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Times         []int64                `protobuf:"varint,2,rep,packed,name=times,proto3" json:"times,omitempty"`
+	SettledTimes  []int64                `protobuf:"varint,3,rep,packed,name=settled_times,json=settledTimes,proto3" json:"settled_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportedService) Reset() {
+	*x = ReportedService{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedService) ProtoMessage() {}
+
+func (x *ReportedService) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedService.ProtoReflect.Descriptor instead.
+func (*ReportedService) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReportedService) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *ReportedService) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *ReportedService) GetSettledTimes() []int64 {
+	if x != nil {
+		return x.SettledTimes
+	}
+	return nil
+}
+
 // Price pays pay_per_epoch / relay_count for one position and epoch.
 type Price struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1763,7 +2113,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +2125,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +2138,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1825,7 +2175,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2187,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2200,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1885,7 +2235,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2247,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2260,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1940,7 +2290,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2302,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2315,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -2005,7 +2355,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2367,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2380,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -2083,7 +2433,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2445,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2458,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -2150,7 +2500,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2512,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2525,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -2216,7 +2566,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2578,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2591,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -2448,7 +2798,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2810,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[25]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2823,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -2507,7 +2857,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[26]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2869,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[26]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2882,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -2546,8 +2896,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xe3\n" +
-	"\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x80\f\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2581,7 +2930,21 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x13interrupted_periods\x18> \x03(\v2\x15.streamjury.v1.PeriodR\x12interruptedPeriods\x12!\n" +
 	"\fchange_count\x18? \x01(\x04R\vchangeCount\x12.\n" +
 	"\x13admin_change_number\x18@ \x01(\x04R\x11adminChangeNumber\x12$\n" +
-	"\x0erestored_at_ms\x18A \x01(\x03R\frestoredAtMs\"P\n" +
+	"\x0erestored_at_ms\x18A \x01(\x03R\frestoredAtMs\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18d \x01(\x03R\thorizonMs\x12D\n" +
+	"\revidence_gaps\x18e \x03(\v2\x1f.streamjury.v1.UnobservedPeriodR\fevidenceGaps\x126\n" +
+	"\n" +
+	"open_slots\x18f \x03(\v2\x17.streamjury.v1.OpenSlotR\topenSlots\"\x80\x01\n" +
+	"\bOpenSlot\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1f\n" +
+	"\vseen_bitmap\x18\x02 \x01(\fR\n" +
+	"seenBitmap\x128\n" +
+	"\areports\x18\x03 \x03(\v2\x1e.streamjury.v1.MemberSightingsR\areports\"\x80\x01\n" +
+	"\x0fMemberSightings\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
+	"\freport_count\x18\x02 \x01(\rR\vreportCount\x12-\n" +
+	"\x12unconfirmed_bitmap\x18\x03 \x01(\fR\x11unconfirmedBitmap\"P\n" +
 	"\x14SponsorChangeNumbers\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\x04R\tadmission\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\x04R\bservices\"?\n" +
@@ -2627,7 +2990,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xa7\v\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xa8\r\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2664,7 +3027,14 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12earlier_reductions\x18  \x03(\v2\x1d.streamjury.v1.StakeReductionR\x11earlierReductions\x126\n" +
 	"\x17suspended_while_present\x18! \x01(\bR\x15suspendedWhilePresent\x12:\n" +
 	"\x19maintenance_change_number\x18\" \x01(\x04R\x17maintenanceChangeNumber\x124\n" +
-	"\x16settings_change_number\x18# \x01(\x04R\x14settingsChangeNumberJ\x04\b\x14\x10\x15\">\n" +
+	"\x16settings_change_number\x18# \x01(\x04R\x14settingsChangeNumber\x12%\n" +
+	"\x0epresence_index\x18d \x01(\rR\rpresenceIndex\x12!\n" +
+	"\fcovered_time\x18e \x03(\x03R\vcoveredTime\x12!\n" +
+	"\fsettled_time\x18f \x03(\x03R\vsettledTime\x12!\n" +
+	"\ftracked_time\x18g \x03(\x03R\vtrackedTime\x12!\n" +
+	"\fserving_time\x18h \x03(\x03R\vservingTime\x12)\n" +
+	"\x10maintenance_time\x18i \x03(\x03R\x0fmaintenanceTime\x12!\n" +
+	"\fundecided_ms\x18j \x01(\x03R\vundecidedMsJ\x04\b\x14\x10\x15\">\n" +
 	"\x0eStakeReduction\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8a\x01\n" +
@@ -2686,7 +3056,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xf2\t\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xee\n" +
+	"\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -2714,7 +3085,17 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x1bdeclared_rate_change_number\x18\x17 \x01(\x04R\x18declaredRateChangeNumber\x124\n" +
 	"\x16creation_change_number\x18\x18 \x01(\x04R\x14creationChangeNumber\x12.\n" +
 	"\arun_log\x18< \x01(\v2\x15.streamjury.v1.RunLogR\x06runLog\x129\n" +
-	"\x19max_offline_change_number\x18= \x01(\x04R\x16maxOfflineChangeNumberJ\x04\b\r\x10\x0e\"q\n" +
+	"\x19max_offline_change_number\x18= \x01(\x04R\x16maxOfflineChangeNumber\x12/\n" +
+	"\atenures\x18d \x03(\v2\x15.streamjury.v1.TenureR\atenures\x12I\n" +
+	"\x10reported_service\x18e \x03(\v2\x1e.streamjury.v1.ReportedServiceR\x0freportedServiceJ\x04\b\r\x10\x0e\"e\n" +
+	"\x06Tenure\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
+	"\x05times\x18\x02 \x03(\x03R\x05times\x12*\n" +
+	"\x05price\x18\x03 \x01(\v2\x14.streamjury.v1.PriceR\x05price\"g\n" +
+	"\x0fReportedService\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
+	"\x05times\x18\x02 \x03(\x03R\x05times\x12#\n" +
+	"\rsettled_times\x18\x03 \x03(\x03R\fsettledTimes\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +
@@ -2784,105 +3165,115 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
-	(*SponsorChangeNumbers)(nil), // 1: streamjury.v1.SponsorChangeNumbers
-	(*Interruption)(nil),         // 2: streamjury.v1.Interruption
-	(*PendingReplacement)(nil),   // 3: streamjury.v1.PendingReplacement
-	(*JoinedEpochs)(nil),         // 4: streamjury.v1.JoinedEpochs
-	(*UnobservedPeriod)(nil),     // 5: streamjury.v1.UnobservedPeriod
-	(*PendingDraw)(nil),          // 6: streamjury.v1.PendingDraw
-	(*DrawCandidate)(nil),        // 7: streamjury.v1.DrawCandidate
-	(*DrawStream)(nil),           // 8: streamjury.v1.DrawStream
-	(*RelayState)(nil),           // 9: streamjury.v1.RelayState
-	(*StakeReduction)(nil),       // 10: streamjury.v1.StakeReduction
-	(*UndecidedTime)(nil),        // 11: streamjury.v1.UndecidedTime
-	(*PendingReturn)(nil),        // 12: streamjury.v1.PendingReturn
-	(*StreamPrice)(nil),          // 13: streamjury.v1.StreamPrice
-	(*Outage)(nil),               // 14: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 15: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 16: streamjury.v1.StreamState
-	(*Price)(nil),                // 17: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 18: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 19: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 20: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 21: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 22: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 23: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 24: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 25: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 26: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 27: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 28: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 29: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 30: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 31: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 32: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 33: streamjury.v1.KeyChange
-	(*v1.RunLog)(nil),            // 34: streamjury.v1.RunLog
-	(*v1.TransactionResult)(nil), // 35: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 36: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 37: streamjury.v1.Sponsor
-	(*v1.KeyEscrow)(nil),         // 38: streamjury.v1.KeyEscrow
-	(*v1.CourtSnapshot)(nil),     // 39: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 40: streamjury.v1.Movement
+	(*OpenSlot)(nil),             // 1: streamjury.v1.OpenSlot
+	(*MemberSightings)(nil),      // 2: streamjury.v1.MemberSightings
+	(*SponsorChangeNumbers)(nil), // 3: streamjury.v1.SponsorChangeNumbers
+	(*Interruption)(nil),         // 4: streamjury.v1.Interruption
+	(*PendingReplacement)(nil),   // 5: streamjury.v1.PendingReplacement
+	(*JoinedEpochs)(nil),         // 6: streamjury.v1.JoinedEpochs
+	(*UnobservedPeriod)(nil),     // 7: streamjury.v1.UnobservedPeriod
+	(*PendingDraw)(nil),          // 8: streamjury.v1.PendingDraw
+	(*DrawCandidate)(nil),        // 9: streamjury.v1.DrawCandidate
+	(*DrawStream)(nil),           // 10: streamjury.v1.DrawStream
+	(*RelayState)(nil),           // 11: streamjury.v1.RelayState
+	(*StakeReduction)(nil),       // 12: streamjury.v1.StakeReduction
+	(*UndecidedTime)(nil),        // 13: streamjury.v1.UndecidedTime
+	(*PendingReturn)(nil),        // 14: streamjury.v1.PendingReturn
+	(*StreamPrice)(nil),          // 15: streamjury.v1.StreamPrice
+	(*Outage)(nil),               // 16: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 17: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 18: streamjury.v1.StreamState
+	(*Tenure)(nil),               // 19: streamjury.v1.Tenure
+	(*ReportedService)(nil),      // 20: streamjury.v1.ReportedService
+	(*Price)(nil),                // 21: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 22: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 23: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 24: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 25: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 26: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 27: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 28: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 29: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 30: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 31: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 32: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 33: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 34: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 35: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 36: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 37: streamjury.v1.KeyChange
+	(*v1.RunLog)(nil),            // 38: streamjury.v1.RunLog
+	(*v1.TransactionResult)(nil), // 39: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 40: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 41: streamjury.v1.Sponsor
+	(*v1.KeyEscrow)(nil),         // 42: streamjury.v1.KeyEscrow
+	(*v1.CourtSnapshot)(nil),     // 43: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 44: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	27, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	28, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	5,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
-	6,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
-	4,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
-	3,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
-	12, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
-	2,  // 7: streamjury.v1.StateHeader.recent_interruptions:type_name -> streamjury.v1.Interruption
-	29, // 8: streamjury.v1.StateHeader.interrupted_periods:type_name -> streamjury.v1.Period
-	27, // 9: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	29, // 10: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	7,  // 11: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	8,  // 12: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	30, // 13: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	15, // 14: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	14, // 15: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	31, // 16: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	11, // 17: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	11, // 18: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
-	11, // 19: streamjury.v1.RelayState.reclaimable_time:type_name -> streamjury.v1.UndecidedTime
-	10, // 20: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
-	29, // 21: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
-	13, // 22: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
-	29, // 23: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
-	17, // 24: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
-	32, // 25: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	20, // 26: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	19, // 27: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	33, // 28: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	18, // 29: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	34, // 30: streamjury.v1.StreamState.run_log:type_name -> streamjury.v1.RunLog
-	29, // 31: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	17, // 32: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	17, // 33: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	35, // 34: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	25, // 35: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 36: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	36, // 37: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	23, // 38: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	22, // 39: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	37, // 40: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	38, // 41: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	1,  // 42: streamjury.v1.SnapshotRecord.sponsor_change_numbers:type_name -> streamjury.v1.SponsorChangeNumbers
-	9,  // 43: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	16, // 44: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	21, // 45: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	39, // 46: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	26, // 47: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	40, // 48: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	31, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	32, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	7,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
+	8,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
+	6,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
+	5,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
+	14, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
+	4,  // 7: streamjury.v1.StateHeader.recent_interruptions:type_name -> streamjury.v1.Interruption
+	33, // 8: streamjury.v1.StateHeader.interrupted_periods:type_name -> streamjury.v1.Period
+	7,  // 9: streamjury.v1.StateHeader.evidence_gaps:type_name -> streamjury.v1.UnobservedPeriod
+	1,  // 10: streamjury.v1.StateHeader.open_slots:type_name -> streamjury.v1.OpenSlot
+	2,  // 11: streamjury.v1.OpenSlot.reports:type_name -> streamjury.v1.MemberSightings
+	31, // 12: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	33, // 13: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	9,  // 14: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	10, // 15: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	34, // 16: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	17, // 17: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	16, // 18: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	35, // 19: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	13, // 20: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	13, // 21: streamjury.v1.RelayState.excused_time:type_name -> streamjury.v1.UndecidedTime
+	13, // 22: streamjury.v1.RelayState.reclaimable_time:type_name -> streamjury.v1.UndecidedTime
+	12, // 23: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
+	33, // 24: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
+	15, // 25: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
+	33, // 26: streamjury.v1.PendingReturn.earlier_uptimes:type_name -> streamjury.v1.Period
+	21, // 27: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	36, // 28: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	24, // 29: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	23, // 30: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	37, // 31: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	22, // 32: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	38, // 33: streamjury.v1.StreamState.run_log:type_name -> streamjury.v1.RunLog
+	19, // 34: streamjury.v1.StreamState.tenures:type_name -> streamjury.v1.Tenure
+	20, // 35: streamjury.v1.StreamState.reported_service:type_name -> streamjury.v1.ReportedService
+	21, // 36: streamjury.v1.Tenure.price:type_name -> streamjury.v1.Price
+	33, // 37: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	21, // 38: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	21, // 39: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	39, // 40: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	29, // 41: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 42: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	40, // 43: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	27, // 44: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	26, // 45: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	41, // 46: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	42, // 47: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	3,  // 48: streamjury.v1.SnapshotRecord.sponsor_change_numbers:type_name -> streamjury.v1.SponsorChangeNumbers
+	11, // 49: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	18, // 50: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	25, // 51: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	43, // 52: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	30, // 53: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	44, // 54: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2890,7 +3281,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[24].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[28].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2910,7 +3301,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

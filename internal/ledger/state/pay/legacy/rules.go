@@ -25,7 +25,6 @@ type Ledger interface {
 	// BeginContact and EndContact enclose the record of a keepalive that arrived in round.
 	BeginContact(r *relay)
 	EndContact(r *relay, round uint64)
-	RestartGrace(r *relay)
 	EndAbsence(r *relay, returnedAtMs int64)
 	ReclaimPositions(r *relay)
 }

@@ -11,9 +11,13 @@ import (
 // from a backup, or its clock jumped. That time is neither paid nor counted as a relay's absence. A stream's publisher
 // knows which relays took its traffic, and its ReportService adds that time to the current epoch's pay.
 
-// IsOutage judges the time from the last seal to nowMs. A ledger that fails repeatedly seals rounds without
+func (s *Rules) FindOutage(nowMs int64) (startMs int64, isOutage bool) {
+	return s.header.TimeMs, s.isGapUnobserved(nowMs)
+}
+
+// isGapUnobserved judges the time from the last seal to nowMs. A ledger that fails repeatedly seals rounds without
 // recording keepalives, so any late seal counts if it would leave a present relay unpaid.
-func (s *Rules) IsOutage(nowMs int64) bool {
+func (s *Rules) isGapUnobserved(nowMs int64) bool {
 	delayMs := nowMs - s.header.TimeMs - s.parameters.RoundMs
 	return delayMs > s.graceMs || delayMs > s.parameters.RoundMs && slices.ContainsFunc(s.listRelays(), func(r *relay) bool {
 		return isPresent(r) && s.needsKeepaliveAt(r, nowMs)
@@ -99,4 +103,11 @@ func getCreditedUntil(t *stream, position int) int64 {
 func setCreditedUntil(t *stream, position int, timeMs int64) {
 	t.CreditedUntilMs = append(t.CreditedUntilMs, make([]int64, len(t.Record.RelayIds))...)[:len(t.Record.RelayIds)]
 	t.CreditedUntilMs[position] = timeMs
+}
+
+func (s *Rules) ListReportablePeriods() (periods []*apiv1.Period) {
+	for _, unobserved := range s.header.UnobservedPeriods {
+		periods = append(periods, unobserved.Period.CloneVT())
+	}
+	return periods
 }

@@ -1,8 +1,6 @@
 # A late round lets a stop of up to two graces be paid
 
-Status: open
-
-Known issue (Droppers): A late round lets an outage of up to two graces be paid if the relay does not date it, as after a partition.
+Status: fixed
 
 **Found by.** The history checker's `stopped_time`, in one of four networks.
 
@@ -13,7 +11,7 @@ leaves only unobserved time out of the grace.
 
 **Rejected options.** Counting the delay would take from a running relay the time in which it reconnects. Calling every late round unobserved would make all pay for it depend on the publishers' reports.
 
-**Fixed for a relay that dates its stop.** Under rules 3 a relay [reports its downtime](fixed/lost-keepalives-lengthen-unpaid-time.md). One beyond the grace costs what it would without the late round. That covers the symptom.
+**Fixed for a relay that dates its stop.** Under rules 3 a relay [reports its downtime](lost-keepalives-lengthen-unpaid-time.md). One beyond the grace costs what it would without the late round. That covers the symptom.
 On real processes, with `T` = 36 s, 60 relays were paused or killed for 9.5 s around a restart or pause of the ledger that lasted under 5 s. Before, 17 had no unpaid time. After, none.
 
 **What remains.** The ledger has no date from a relay that was cut off instead of stopped, that lost its data directory, or that lies. The log is then that of a running relay whose keepalives the
@@ -34,9 +32,6 @@ The same test failed, because the honest relay's pay comes three epochs late. A 
 **Not built.** Only publishers can tell a relay that is cut off from one whose ledger is paused; the relay sees timeouts in both cases. They would have to report failures in observed time, and one that
 is itself cut off would then take an honest relay's pay.
 
-**Test.** `TestStopBeyondTheGraceIsUnpaidDespiteALateRound` in internal/ledger/state passes. `TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound` is an expected failure.
-`TestShortRunKeepsEveryPromise` logs a stop with an old disk, or near an epoch's end, that is within the check's limit without the delay.
-It also logs one carried share of a stopped relay, of up to a grace less an interval, if a ledger fault began with the stop. `served_time` reported that in five of ten runs.
-With `--seed 1 --scenario plain --networks 1 --episodes pause --faults 20`, `stopped_time` also reports stops of 18 s of which only 13 s are unpaid.
-In that record four relays were killed 0.5 s into a round of 4.8 s. An epoch ended 0.2 s before their return and paid each for 3.75 s, without which the check passes. The short run logs that too.
-`TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn` is the expected failure for that share.
+**Fixed under rules 4,** in which [rounds do not enter pay](../../paid-time.md). Members date each keepalive by its slot, so a stop costs the same with and without a late round, whether the relay was
+stopped or cut off, and wherever the epoch ends. `TestLateRoundLengthensNoPaidStop` asserts the exact amount for both former expected failures. The history checker no longer excuses these cases.
+The bound is now four slots for any stop, where rules 3 paid three and a round without a late round, and two graces with one.

@@ -56,7 +56,7 @@ func (c stopSchedule) newDowntimeReport(originMs, heardAt, now int64) *apiv1.Rep
 
 func (c stopSchedule) run(t *testing.T) (outcome stopOutcome) {
 	const duration = 400
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	network.AdvanceTime(epochLength - time.Duration(c.epochEnd)*time.Second)
 	originMs, heardAt := int64(network.GetTime()), int64(0)
 	var unobserved []secondRange

@@ -22,7 +22,7 @@ func TestDelayOfTheLastReportChangesNoPayForAStop(t *testing.T) {
 	const stop = 50 * time.Second
 	for _, start := range []time.Duration{time.Minute, epochLength - 30*time.Second, epochLength - 16*time.Second} {
 		for delay := time.Duration(0); delay <= 22*time.Second; delay += 2 * time.Second {
-			network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+			network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 			network.AdvanceTime(start)
 			network.Silent[1] = true
 			network.AdvanceTime(10 * time.Second)
@@ -41,7 +41,7 @@ func TestDelayOfTheLastReportChangesNoPayForAStop(t *testing.T) {
 
 func TestRunningRelayIsPaidIfEveryReportIsDelayed(t *testing.T) {
 	const delayRounds, intervalRounds = 10, 5
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	network.Silent[1] = true
 	var dates []*apiv1.ReportDate
 	for round := 0; network.GetEpoch() < 3; round++ {
@@ -65,7 +65,7 @@ func TestReturnDuringALateRoundPaysNoEarlierDowntime(t *testing.T) {
 			lateRound:     80_000 - 12_000 - 10_000,
 			math.MaxInt64: 80_000 - 12_000 - 10_000,
 		} {
-			network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+			network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 			network.AdvanceTime(start)
 			runOutage(network, time.Minute, 1)
 			network.RecordDatedPresence([]protocol.RelayID{1}, getReportDate(network, sinceSeal))
@@ -79,7 +79,7 @@ func TestReturnDuringALateRoundPaysNoEarlierDowntime(t *testing.T) {
 }
 
 func TestReportOlderThanTheGraceEndsNoAbsence(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	date := getReportDate(network, time.Second)
 	runOutage(network, time.Minute, 1)
 	network.RecordDatedPresence([]protocol.RelayID{1}, date)
@@ -88,7 +88,7 @@ func TestReportOlderThanTheGraceEndsNoAbsence(t *testing.T) {
 
 func TestReturnJustBeforeALateRoundIsPaidFromItsReport(t *testing.T) {
 	for _, start := range []time.Duration{time.Minute, epochLength - 88*time.Second} {
-		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 		network.AdvanceTime(start)
 		runOutage(network, time.Minute, 1)
 		date := getReportDate(network, 0)
@@ -104,7 +104,7 @@ func TestReturnJustBeforeALateRoundIsPaidFromItsReport(t *testing.T) {
 
 func TestLateRoundAcrossAnEpochEndPaysNoAbsentRelay(t *testing.T) {
 	for _, leaves := range []bool{false, true} {
-		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 		network.AdvanceTime(epochLength - 88*time.Second)
 		runOutage(network, time.Minute, 1)
 		network.SealAndReveal(network.GetTime().Add(30 * time.Second))

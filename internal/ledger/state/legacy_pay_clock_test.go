@@ -11,7 +11,7 @@ import (
 )
 
 func TestAssignmentPaysNoSilenceThatEndsInAnAbsence(t *testing.T) {
-	requireFixedByRules2(t, func(_ *testing.T, network *statetest.Network) bool {
+	requireFixedWithin(t, 2, lastLegacyVersion, func(_ *testing.T, network *statetest.Network) bool {
 		runOutage(launchMeteredStream(network, 5), 25*time.Second, 1)
 		network.Silent[1] = true
 		network.CreateStreams(newOrder("scores", 5, 5*600, 1<<30))
@@ -33,7 +33,7 @@ func TestPositionAssignedDuringASilenceIsPaidFromItsAssignmentOrTheReturn(t *tes
 }
 
 func TestSettlementPaysNoSilenceThatAnInterruptionProlonged(t *testing.T) {
-	requireFixedByRules2(t, func(_ *testing.T, network *statetest.Network) bool {
+	requireFixedWithin(t, 2, lastLegacyVersion, func(_ *testing.T, network *statetest.Network) bool {
 		launchMeteredStream(network, 5).AdvanceTime(epochLength - 50*time.Second)
 		runOutage(network, 25*time.Second, 1)
 		network.RecordInterruption()

@@ -13,7 +13,7 @@ import (
 
 func TestClosedStreamKeepsReclaimablePayUntilTheReturnOrTheExpiry(t *testing.T) {
 	for secondStop, expectedPay := range map[time.Duration]int{epochLength: 12 + 10 + 30, 4 * epochLength: 12} {
-		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 		startMs := int64(network.GetTime())
 		runOutage(network, time.Minute, 1)
 		network.SealAndReveal(network.GetTime().Add(30 * time.Second))

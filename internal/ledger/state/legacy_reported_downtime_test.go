@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // reportDowntime records a keepalive of relay 1, which was down from start to end. date may be nil.
@@ -20,7 +18,7 @@ func reportDowntime(network *statetest.Network, date *apiv1.ReportDate, start, e
 }
 
 func TestReturnDuringALossOfTheMajorityPaysNoEarlierDowntime(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	stoppedAt := network.GetTime()
 	runOutage(network, time.Minute, 1)
 	// The relay returns 20 s after the last seal, to a node that has been out of contact since then.
@@ -34,7 +32,7 @@ func TestReturnDuringALossOfTheMajorityPaysNoEarlierDowntime(t *testing.T) {
 
 func TestRelayThatStopsJustAfterALedgerOutageIsPaidUntilItsStop(t *testing.T) {
 	const servedTime, stop = 2 * time.Second, time.Minute
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	network.SealAndReveal(network.GetTime().Add(time.Minute))
 	stoppedAt := network.GetTime().Add(servedTime)
 	// The first keepalive after the stop takes its whole interval to be reported.
@@ -45,7 +43,7 @@ func TestRelayThatStopsJustAfterALedgerOutageIsPaidUntilItsStop(t *testing.T) {
 }
 
 func TestReturnJustBeforeALateRoundIsPaidIfItsReportIsLost(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	stoppedAt := network.GetTime()
 	runOutage(network, time.Minute, 1)
 	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
@@ -56,40 +54,13 @@ func TestReturnJustBeforeALateRoundIsPaidIfItsReportIsLost(t *testing.T) {
 }
 
 func TestStopBeyondTheGraceIsUnpaidDespiteALateRound(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	stoppedAt := network.GetTime()
 	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
 	runOutage(network, 28*time.Second, 1)
 	reportDowntime(network, nil, stoppedAt, network.GetTime())
 	network.AdvanceEpochs(1)
 	require.EqualValues(t, 600-(58-12-10), network.GetRelay(1).TotalPaid)
-}
-
-func TestUndatedOutageBeyondTheGraceIsUnpaidDespiteALateRound(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
-	runOutage(network, 28*time.Second, 1)
-	reportDowntime(network, nil, 0, 0)
-	network.AdvanceEpochs(1)
-	var violation error
-	if paid := network.GetRelay(1).TotalPaid; paid == 600 {
-		violation = fmt.Errorf("a relay that was cut off for 58 s earned the full %d", paid)
-	}
-	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation, "earned the full")
-}
-
-func TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	stoppedAt := network.GetTime()
-	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
-	runOutage(network, epochLength, 1)
-	reportDowntime(network, nil, stoppedAt, network.GetTime())
-	network.AdvanceEpochs(1)
-	var violation error
-	if unpaidMs, expectedMs := sumUnpaidMs(network, 1), int64(630_000-12_000-10_000); unpaidMs < expectedMs {
-		violation = fmt.Errorf("a stop of 630 s left %d ms unpaid, expected %d", unpaidMs, expectedMs)
-	}
-	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation, `left \d+ ms unpaid`)
 }
 
 // Times are seconds after the start of the schedule.
@@ -99,7 +70,7 @@ type interruptedStop struct {
 
 // run returns the unpaid time of relay 1, and the observed part of its stop.
 func (c interruptedStop) run(t *testing.T) (unpaidMs, downtimeMs int64) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	network.AdvanceTime(epochLength - time.Duration(c.epochEnd)*time.Second)
 	start := network.GetTime()
 	getTime := func(seconds int64) protocol.Timestamp { return start.Add(time.Duration(seconds) * time.Second) }
@@ -151,7 +122,7 @@ func TestInterruptionChangesNoPayForAStop(t *testing.T) {
 
 func TestReportedDowntimeGainsNoPayWithoutAnInterruption(t *testing.T) {
 	for _, period := range [][2]protocol.Timestamp{{0, 0}, {math.MinInt64, math.MaxInt64}, {math.MaxInt64, math.MinInt64}, {math.MaxInt64, math.MaxInt64}} {
-		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 		runOutage(network, time.Minute, 1)
 		network.SealAndReveal(network.GetTime().Add(30 * time.Second))
 		runOutage(network, 30*time.Second, 1)
@@ -162,7 +133,7 @@ func TestReportedDowntimeGainsNoPayWithoutAnInterruption(t *testing.T) {
 }
 
 func TestDowntimeFromAnOutdatedDiskCostsNoPay(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	savedAt := network.GetTime()
 	network.AdvanceTime(time.Minute)
 	runOutage(network, 30*time.Second, 1)
@@ -172,7 +143,7 @@ func TestDowntimeFromAnOutdatedDiskCostsNoPay(t *testing.T) {
 }
 
 func TestExcusedTimeOfADeadRelayExpiresUnpaid(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	runLedgerOutage(network, time.Minute)
 	runOutage(network, time.Minute, 1)
 	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
@@ -185,7 +156,7 @@ func TestExcusedTimeOfADeadRelayExpiresUnpaid(t *testing.T) {
 func TestUptimeBetweenTwoStopsInALateRoundIsPaid(t *testing.T) {
 	for _, isReportedBeforeSeal := range []bool{false, true} {
 		for _, epochEnd := range []time.Duration{62 * time.Second, 70 * time.Second, 78 * time.Second, 300 * time.Second} {
-			network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+			network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 			network.AdvanceTime(epochLength - epochEnd)
 			startMs := int64(network.GetTime())
 			runOutage(network, time.Minute, 1)
@@ -210,7 +181,7 @@ func TestUptimeBetweenTwoStopsInALateRoundIsPaid(t *testing.T) {
 }
 
 func TestEarlierUptimesGainNoPayWithoutAnInterruption(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
 	runOutage(network, time.Minute, 1)
 	unbounded := &apiv1.Period{StartMs: math.MinInt64, EndMs: math.MaxInt64}
 	network.RecordDatedPresence([]protocol.RelayID{1}, nil, &apiv1.ReportedDowntime{

@@ -286,7 +286,7 @@ func checkFaultModels(t *testing.T, delaysReports, reportsDowntime bool) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &faultModel{
-				Network: statetest.NewNetwork(t, epochLength), random: rand.New(rand.NewPCG(seed, 0)),
+				Network: statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), random: rand.New(rand.NewPCG(seed, 0)),
 				relays: map[uint32]*payRelay{}, rates: map[uint32]int64{}, nextRates: map[uint32]int64{},
 			}
 			if delaysReports {

@@ -1,0 +1,84 @@
+package evidence
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+)
+
+// Evidence counts from the horizon on, which follows the ledger time by a grace and never moves back. A gap is a time for
+// which the members' sightings may be incomplete. It asks the publishers for reports, and holds the horizon back meanwhile.
+
+func (s *Rules) BeginSeal(nowMs int64) {
+	if s.header.LaunchTimeMs == 0 || nowMs <= s.header.LaunchTimeMs {
+		return
+	}
+	// A shared outage may be one of the ledger's API. It shows a grace after its start, which the horizon has not passed.
+	if s.header.LastOutageRound != 0 && s.header.LastOutageRound+1 == s.header.SealedRound && s.getGapEndMs() <= s.header.TimeMs {
+		s.addGap(s.header.HorizonMs, s.header.TimeMs+s.parameters.EpochMs/2, nowMs)
+	}
+	if startMs, isOutage := s.FindOutage(nowMs); isOutage { // The relays have a grace to reconnect.
+		s.addGap(startMs, nowMs+s.graceMs, nowMs)
+		for r := range s.ledger.IterateRelays() {
+			if r.IsTracked() && !r.Record.Absent && r.HeardRound == r.ContactRound { // Once for each silence, or late rounds would hide it.
+				s.ledger.RestartGrace(r)
+			}
+		}
+	}
+}
+
+func (s *Rules) getGapEndMs() int64 {
+	if gaps := s.header.EvidenceGaps; len(gaps) > 0 {
+		return gaps[len(gaps)-1].Period.EndMs
+	}
+	return 0
+}
+
+// addGap lists the gap until the ledger has run for one and a half epochs and a grace after it.
+func (s *Rules) addGap(startMs, endMs, nowMs int64) {
+	if startMs = max(startMs, s.getGapEndMs(), s.header.LaunchTimeMs); startMs < endMs {
+		s.header.EvidenceGaps = append(s.header.EvidenceGaps, &statepb.UnobservedPeriod{
+			Period:    &apiv1.Period{StartMs: startMs, EndMs: endMs},
+			LastRound: s.header.SealedRound + s.ledger.CountRounds(max(0, endMs-nowMs)+s.parameters.EpochMs*3/2+s.graceMs),
+		})
+	}
+}
+
+// FindOutage disregards a stop of all nodes that is short enough for sightings to cover it. An outage starts with the slot of
+// the last seal, because the reports that would cover that slot may be lost.
+func (s *Rules) FindOutage(nowMs int64) (startMs int64, isOutage bool) {
+	startMs, _ = s.getSlots().Find(s.header.TimeMs)
+	return startMs, nowMs-s.header.TimeMs-s.parameters.RoundMs > s.intervalMs
+}
+
+func (s *Rules) AdvanceTime(timeMs int64) {
+	s.header.TimeMs = max(s.header.TimeMs, timeMs)
+	openFromMs := s.header.TimeMs
+	if gaps := s.header.EvidenceGaps; len(gaps) > 0 {
+		openFromMs = min(openFromMs, gaps[0].Period.StartMs)
+	}
+	s.header.HorizonMs = max(s.header.HorizonMs, openFromMs-s.graceMs-2*s.parameters.RoundMs)
+}
+
+func (s *Rules) EndSeal() {
+	// The second condition disregards the rounds that only catch up with an outage.
+	s.header.EvidenceGaps = slices.DeleteFunc(s.header.EvidenceGaps, func(gap *statepb.UnobservedPeriod) bool {
+		return s.header.SealedRound > gap.LastRound && s.header.TimeMs-gap.Period.EndMs > s.parameters.EpochMs
+	})
+	s.header.OpenSlots = slices.DeleteFunc(s.header.OpenSlots, func(slot *statepb.OpenSlot) bool {
+		_, endMs := s.getSlots().Find(slot.StartMs)
+		return endMs <= s.header.HorizonMs
+	})
+}
+
+func (s *Rules) ListReportablePeriods() (periods []*apiv1.Period) {
+	var gaps set
+	for _, gap := range s.header.EvidenceGaps {
+		gaps = gaps.Add(gap.Period.StartMs, gap.Period.EndMs)
+	}
+	for startMs, endMs := range gaps.IterateIntervals() {
+		periods = append(periods, &apiv1.Period{StartMs: startMs, EndMs: endMs})
+	}
+	return periods
+}
