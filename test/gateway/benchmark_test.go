@@ -27,10 +27,12 @@ import (
 const payloadSize = 150
 
 var (
-	streamCount  = flag.Int("streams", 2000, "streams of the benchmark")
-	messageRate  = flag.Int("rate", 100_000, "messages a second, over all streams")
-	zipfExponent = flag.Float64("zipf", 1.5, "exponent of the streams' popularity, above 1")
-	loadDuration = flag.Duration("duration", 10*time.Second, "duration of the load")
+	streamCount   = flag.Int("streams", 2000, "streams of the benchmark")
+	messageRate   = flag.Int("rate", 100_000, "messages a second, over all streams")
+	zipfExponent  = flag.Float64("zipf", 1.5, "exponent of the streams' popularity, above 1")
+	coreCount     = flag.Int("cores", 8, "GOMAXPROCS of each process")
+	usesNATSInput = flag.Bool("nats-input", false, "publish through a second gateway instead of the Go package")
+	loadDuration  = flag.Duration("duration", 10*time.Second, "duration of the load")
 )
 
 // latencyRecorder requires each stream's messages in order and once. A payload has its time, stream and index.
@@ -93,7 +95,9 @@ func subscribeDirectly(b *testing.B, n *network, names []string, recorder *laten
 	}
 }
 
-func openPublisher(b *testing.B, n *network, names []string) (*publisher.Publisher, []publisher.StreamID) {
+type publishFunc func(stream int, payload []byte) error
+
+func openPublisher(b *testing.B, n *network, names []string) publishFunc {
 	genesis, err := client.LoadGenesis(filepath.Join(n.Directory, "genesis.json"))
 	require.NoError(b, err)
 	ledger, err := client.New(client.Config{Genesis: genesis})
@@ -108,7 +112,27 @@ func openPublisher(b *testing.B, n *network, names []string) (*publisher.Publish
 		ids[index], err = sender.FindStream(name)
 		require.NoError(b, err)
 	}
-	return sender, ids
+	return func(stream int, payload []byte) error {
+		_, err := sender.Publish(b.Context(), ids[stream], payload)
+		return err
+	}
+}
+
+func openNATSInput(b *testing.B, n *network, names []string) publishFunc {
+	connection := connectNATS(b, n.startGateway("input", "--publish", "*", "--nats-route", "md.eq.*=eq/{1}").natsAddress)
+	subjects := make([]string, len(names))
+	for index := range names {
+		subjects[index] = fmt.Sprint("md.eq.", index)
+	}
+	return func(stream int, payload []byte) error { return connection.Publish(subjects[stream], payload) }
+}
+
+// setCoreCount overrides the cluster's limit of two cores for each process.
+func setCoreCount(b *testing.B) {
+	original, wrapper := binaryPath, filepath.Join(b.TempDir(), "streamjury")
+	require.NoError(b, os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nGOMAXPROCS=%d exec %q \"$@\"\n", *coreCount, original), 0o700))
+	binaryPath = wrapper
+	b.Cleanup(func() { binaryPath = original })
 }
 
 // BenchmarkWatchlist delivers the same messages to a NATS client of a gateway and to a Go subscriber. The difference of
@@ -118,14 +142,23 @@ func BenchmarkWatchlist(b *testing.B) {
 	for index := range names {
 		names[index] = fmt.Sprint("eq/", index)
 	}
+	setCoreCount(b)
 	n, origin := startNetwork(b, names...), time.Now()
-	sender, ids := openPublisher(b, n, names)
+	openInput := openPublisher
+	if *usesNATSInput {
+		openInput = openNATSInput
+	}
+	publish := openInput(b, n, names)
 	g := n.startGateway("gateway", "--subscribe", n.getURL(names[0], "eq/*"))
 	g.waitForSubscriptions(b, len(names))
 	direct, forwarded := newLatencyRecorder(origin), newLatencyRecorder(origin)
 	subscribeDirectly(b, n, names, direct)
 	connection := connectNATS(b, g.natsAddress)
-	_, err := connection.Subscribe("streamjury.out.eq.*._", func(message *nats.Msg) { forwarded.recordPayload(message.Data) })
+	_, err := connection.Subscribe("streamjury.out.>", func(message *nats.Msg) {
+		if len(message.Header) > 0 {
+			forwarded.recordPayload(message.Data)
+		}
+	})
 	require.NoError(b, err)
 	require.NoError(b, connection.Flush())
 
@@ -135,14 +168,16 @@ func BenchmarkWatchlist(b *testing.B) {
 		binary.BigEndian.PutUint32(payload[8:], uint32(stream))
 		binary.BigEndian.PutUint32(payload[12:], nextIndexes[stream])
 		nextIndexes[stream]++
-		if _, err := sender.Publish(b.Context(), ids[stream], payload); err != nil {
+		if err := publish(stream, payload); err != nil {
 			b.Fatal(err)
 		}
 	}
 	for stream := range names {
 		publishMessage(stream)
 	}
-	require.NoError(b, sender.Flush(b.Context()))
+	waitUntil(b, "every stream flows", func() bool {
+		return g.getMetric(`streamjury_gateway_nats_events_total{kind="message"}`) == float64(len(names))
+	})
 	time.Sleep(2 * time.Second)
 
 	popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), *zipfExponent, 1, uint64(len(names)-1))
