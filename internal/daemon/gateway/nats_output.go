@@ -41,10 +41,10 @@ type checkpoint struct {
 type outputSession struct {
 	*natsOutput
 	// replay is nil unless JetStream stores the output.
-	replay         jetstream.JetStream
-	streamPrefixes map[string]string
-	// hasGap marks the streams with a gap since their last message.
-	hasGap         map[string]bool
+	replay  jetstream.JetStream
+	streams map[string]*outputStream
+	// reused serves every message that core NATS takes, because PublishMsg keeps none.
+	reused         nats.Msg
 	reconnectCount uint64
 	progress       checkpoint
 }
@@ -66,7 +66,8 @@ func (n *natsOutput) createReplayStream(ctx context.Context) error {
 
 // runSession forwards events from the saved cursors on, until ctx ends or one may be lost.
 func (n *natsOutput) runSession(ctx context.Context) (err error) {
-	session := &outputSession{natsOutput: n, streamPrefixes: map[string]string{}, hasGap: map[string]bool{}, reconnectCount: n.connection.Stats().Reconnects}
+	session := &outputSession{natsOutput: n, streams: map[string]*outputStream{}, reconnectCount: n.connection.Stats().Reconnects}
+	session.reused.Header = nats.Header{sequenceHeader: {""}, previousHeader: {""}}
 	if !n.connection.IsConnected() {
 		return errReconnected
 	}
@@ -132,37 +133,45 @@ func (s *outputSession) forwardEvents(ctx, deliveryContext context.Context, even
 	}
 }
 
+// outputStream is what a session keeps about one stream.
+type outputStream struct {
+	subjectPrefix string
+	// previous is the header of the next message. It is "0" after a gap, so that a client that misses the gap's event still
+	// sees that it lacks the predecessor.
+	previous string
+}
+
+func (s *outputSession) formatMessage(stream *outputStream, next *event) *nats.Msg {
+	subject := formatEventSubject(stream.subjectPrefix, next)
+	if next.kind != eventMessage {
+		if next.kind == eventGap {
+			stream.previous = "0"
+		}
+		return &nats.Msg{Subject: subject, Data: next.encodeJSON()}
+	}
+	sequence, previous := strconv.FormatUint(uint64(next.message.Sequence), 10), stream.previous
+	stream.previous = sequence
+	if s.replay != nil {
+		header := nats.Header{sequenceHeader: {sequence}, previousHeader: {previous}, nats.MsgIdHdr: {stream.subjectPrefix + ":" + sequence}}
+		return &nats.Msg{Subject: subject, Data: next.message.Payload, Header: header}
+	}
+	s.reused.Subject, s.reused.Data = subject, next.message.Payload
+	s.reused.Header[sequenceHeader][0], s.reused.Header[previousHeader][0] = sequence, previous
+	return &s.reused
+}
+
 func (s *outputSession) publishEvent(next *event) (err error) {
-	streamPrefix, isKnown := s.streamPrefixes[next.streamName]
-	if !isKnown {
-		streamPrefix = s.NATS.Prefix + ".out." + encodeStreamName(next.streamName)
-		s.streamPrefixes[next.streamName] = streamPrefix
+	stream := s.streams[next.streamName]
+	if stream == nil {
+		stream = &outputStream{s.NATS.Prefix + ".out." + encodeStreamName(next.streamName), strconv.FormatUint(uint64(next.previous), 10)}
+		s.streams[next.streamName] = stream
 	}
-	message := &nats.Msg{Subject: formatEventSubject(streamPrefix, next)}
-	switch next.kind {
-	case eventSubscribed:
-		s.Logger.Debug("subscribed", "stream", next.streamName)
+	s.progress.cursors[next.streamName] = next.getCursor()
+	if next.kind == eventSubscribed {
 		s.metrics.subscriptions.Inc()
-		s.progress.cursors[next.streamName] = next.getCursor()
 		return nil
-	case eventMessage:
-		sequence := strconv.FormatUint(uint64(next.message.Sequence), 10)
-		// A client that misses the event of a gap still sees that it lacks the predecessor.
-		if s.hasGap[next.streamName] {
-			delete(s.hasGap, next.streamName)
-			next.previous = 0
-		}
-		message.Data = next.message.Payload
-		message.Header = nats.Header{sequenceHeader: {sequence}, previousHeader: {strconv.FormatUint(uint64(next.previous), 10)}}
-		if s.replay != nil {
-			message.Header[nats.MsgIdHdr] = []string{streamPrefix + ":" + sequence}
-		}
-	case eventGap:
-		s.hasGap[next.streamName] = true
-		fallthrough
-	default:
-		message.Data = next.encodeJSON()
 	}
+	message := s.formatMessage(stream, next)
 	// After a reconnection this message could overtake those that were lost with the connection.
 	if s.connection.Stats().Reconnects != s.reconnectCount {
 		return errReconnected
@@ -174,7 +183,6 @@ func (s *outputSession) publishEvent(next *event) (err error) {
 		future, err = s.replay.PublishMsgAsync(message, jetstream.WithStallWait(s.Timeout), jetstream.WithRetryAttempts(0))
 		s.progress.acknowledgements = append(s.progress.acknowledgements, future)
 	}
-	s.progress.cursors[next.streamName] = next.getCursor()
 	s.metrics.forwardedEvents.WithLabelValues(string(next.kind)).Inc()
 	return err
 }
