@@ -3,10 +3,15 @@
 package gateway_test
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -19,10 +24,11 @@ import (
 
 func TestGateway(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page")
+	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page", "crash", "match/1", "tls")
 	for name, test := range map[string]func(*testing.T, *network){
 		"HTTP": testHTTP, "NATS": testNATS, "Wildcard": testWildcard, "Takeover": testTakeover, "DurableSource": testDurableSource,
 		"SlowClients": testSlowClients, "Access": testAccess, "WebPages": testWebPages,
+		"Gap": testGap, "ClosedWhileDown": testClosedWhileDown, "TLS": testTLS,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +113,67 @@ func testWildcard(t *testing.T, n *network) {
 	requirePost(t, http.StatusOK, source.httpURL+"scores/2", "1-0")
 	require.Equal(t, "0-0", openEvents(t, g.httpURL+"scores/*", id)("message").Payload, "a reconnection without cursors skips nothing")
 	require.Equal(t, "1-0", openEvents(t, fmt.Sprintf("%sscores/*?after=scores/2:%d", g.httpURL, received.Sequence), "")("message").Payload)
+}
+
+func testGap(t *testing.T, n *network) {
+	reader := n.startGateway("gap-reader", "--subscribe", n.getURL("crash", "crash"))
+	reader.waitForSubscriptions(t, 1)
+	nextMessage, nextEvent := subscribeNATS(t, connectNATS(t, reader.natsAddress), "streamjury.out.crash.>"), openEvents(t, reader.httpURL+"crash", "")
+	nextEvent("subscribed")
+	writer := n.startGateway("gap-writer", "--publish", "crash")
+	before := requirePost(t, http.StatusOK, writer.httpURL+"crash", "before")
+	nextEvent("message")
+	waitUntil(t, "the first message arrives", func() bool { return string(nextMessage().Data) == "before" })
+	writer.Stop()
+	require.NoError(t, writer.Start())
+	writer.waitUntilReady(t)
+	after := requirePost(t, http.StatusOK, writer.httpURL+"crash", "after")
+
+	gap := nextEvent("gap")
+	require.True(t, gap.IsUncertain && gap.After <= before.Sequence && gap.Through > before.Sequence, gap)
+	require.Equal(t, after.Sequence, nextEvent("message").Sequence)
+	message := nextMessage()
+	require.Equal(t, "streamjury.out.crash._gap", message.Subject)
+	require.True(t, parseDocument(t, message.Data).IsUncertain)
+	waitUntil(t, "the second message arrives", func() bool { message = nextMessage(); return string(message.Data) == "after" })
+	require.Equal(t, "0", message.Header.Get("Streamjury-Previous-Sequence"))
+}
+
+func testClosedWhileDown(t *testing.T, n *network) {
+	address := n.AllocateAddress()
+	startOwnServer(t, address, t.TempDir())
+	nextError := subscribeNATS(t, connectNATS(t, address), "streamjury.out.match.*._error")
+	g := n.startGateway("closed", "--subscribe", n.getURL("quotes", "match/*"), "--nats-url", address)
+	hasCursor := func() bool {
+		content, _ := os.ReadFile(filepath.Join(g.DataDirectory, "gateway", "cursors.json"))
+		return strings.Contains(string(content), "match/1")
+	}
+	waitUntil(t, "the cursor is saved", hasCursor)
+	g.Stop()
+	n.runCommand("stream", "close", "match/1", "--sponsor-key", "admin.key")
+	require.NoError(t, g.Start())
+	require.Equal(t, "match/1", parseDocument(t, nextError().Data).Stream)
+	waitUntil(t, "the cursor is removed", func() bool { return !hasCursor() })
+}
+
+func testTLS(t *testing.T, n *network) {
+	template := httptest.NewTLSServer(nil)
+	defer template.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(template.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	n.writeFile("tls.key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+	n.writeFile("tls.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: template.Certificate().Raw})))
+	g := n.startGateway("tls", "--publish", "tls", "--gateway-tls-certificate", "tls.pem", "--gateway-tls-key", "tls.key")
+	transport := template.Client().Transport.(*http.Transport)
+	transport.TLSClientConfig.ServerName = template.Certificate().DNSNames[0]
+
+	response, err := template.Client().Post(strings.Replace(g.httpURL, "http", "https", 1)+"tls", "", nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	reply, err := connectNATS(t, g.natsAddress, nats.Secure(transport.TLSClientConfig.Clone())).Request("streamjury.in.tls", nil, waitTimeout)
+	require.NoError(t, err)
+	require.NotZero(t, parseDocument(t, reply.Data).Sequence)
 }
 
 func testTakeover(t *testing.T, n *network) {

@@ -115,10 +115,14 @@ func (n *network) newDaemon(name string, arguments ...string) daemon {
 	return daemon{n.NewProcess(name, append(arguments, "--monitor-address", address)...), address}
 }
 
-func (n *network) printLogs() {
+// checkLogs finds the reports of a binary that was built with GOFLAGS=-race, and prints the logs after a failure.
+func (n *network) checkLogs() {
 	for _, process := range n.ListProcesses() {
 		content, _ := os.ReadFile(process.GetLogPath())
-		if !strings.HasPrefix(process.Name, "ledger") && !strings.HasPrefix(process.Name, "relay") {
+		if _, report, hasRace := strings.Cut(string(content), "DATA RACE"); hasRace {
+			n.t.Errorf("data race in %s: %.4000s", process.Name, report)
+		}
+		if n.t.Failed() && !strings.HasPrefix(process.Name, "ledger") && !strings.HasPrefix(process.Name, "relay") {
 			n.t.Logf("%s:\n%s", process.Name, content[max(0, len(content)-4000):])
 		}
 	}
@@ -129,9 +133,8 @@ func startNetwork(t testing.TB, streamNames ...string) *network {
 	require.NoError(t, err)
 	n := &network{Cluster: processes, t: t}
 	t.Cleanup(func() {
-		if n.Close(); t.Failed() {
-			n.printLogs()
-		}
+		n.Close()
+		n.checkLogs()
 	})
 	admin := n.generateKey("admin")
 	arguments := []string{"genesis", "create", "--name", "gateway", "--admin", admin, "--account", admin + "=1000000000000", "--epoch", "20s"}

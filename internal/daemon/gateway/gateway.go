@@ -174,10 +174,5 @@ func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forwar
 }
 
 func (g *gateway) newWatch(list Watchlist, resumeCursors cursors) watch {
-	listSources := func(ctx context.Context) ([]subscriber.Source, error) {
-		ctx, cancel := context.WithTimeout(ctx, g.Timeout)
-		defer cancel()
-		return list.listSources(ctx)
-	}
-	return watch{client: g.receiver, request: g.Request, listSources: listSources, resumeCursors: resumeCursors, timeout: g.Timeout, logger: g.Logger}
+	return watch{client: g.receiver, request: g.Request, watchlist: list, resumeCursors: resumeCursors, timeout: g.Timeout, logger: g.Logger}
 }

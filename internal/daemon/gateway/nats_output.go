@@ -11,6 +11,8 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/streamjury/streamjury/subscriber"
 )
 
 const (
@@ -167,6 +169,10 @@ func (s *outputSession) publishEvent(next *event) (err error) {
 		s.streams[next.streamName] = stream
 	}
 	s.progress.cursors[next.streamName] = next.getCursor()
+	if errors.Is(next.err, subscriber.ErrUnknownStream) { // Closed streams must not accumulate.
+		delete(s.progress.cursors, next.streamName)
+		delete(s.streams, next.streamName)
+	}
 	if next.kind == eventSubscribed {
 		s.metrics.subscriptions.Inc()
 		return nil

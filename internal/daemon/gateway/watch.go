@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,12 +28,12 @@ const (
 // cursors has, by stream name, the sequence number after which a subscription continues.
 type cursors map[string]subscriber.Sequence
 
-// watch follows every stream that listSources returns.
+// watch follows every stream of a watchlist.
 type watch struct {
 	client *subscriber.Client
 	// request is the template of each subscription.
-	request     subscriber.Request
-	listSources func(context.Context) ([]subscriber.Source, error)
+	request   subscriber.Request
+	watchlist Watchlist
 	// resumeCursors is nil in a new watch, whose first streams start with their next message. Any other stream without a cursor
 	// may have messages that are due, so it starts at cursorAtOldest.
 	resumeCursors cursors
@@ -45,30 +46,51 @@ func (w watch) start(ctx context.Context) (_ <-chan event, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	events := make(chan event, eventQueueLength)
 	var tasks sync.WaitGroup
-	tasks.Go(func() {
-		followers, pending := map[string]*follower{}, semaphore.NewWeighted(maxPendingSubscriptions)
-		for isNew := w.resumeCursors == nil; ctx.Err() == nil; _ = retry.Sleep(ctx, retry.AddJitter(listInterval)) {
-			sources, err := w.listSources(ctx)
-			if err != nil && ctx.Err() == nil {
-				w.logger.Warn("cannot list every stream of the watchlist", "error", err)
-			}
-			for _, source := range sources {
-				current := followers[source.StreamName]
-				if current == nil {
-					current = &follower{watch: &w, pending: pending, events: events, source: source}
-					if !isNew {
-						current.cursor = max(w.resumeCursors[source.StreamName], cursorAtOldest)
-					}
-					followers[source.StreamName] = current
-				}
-				if current.isRunning.CompareAndSwap(false, true) {
-					tasks.Go(func() { current.run(ctx) })
-				}
-			}
-			isNew = isNew && err != nil
-		}
-	})
+	tasks.Go(func() { w.runFollowers(ctx, &tasks, events) })
 	return events, func() { cancel(); tasks.Wait() }
+}
+
+func (w *watch) runFollowers(ctx context.Context, tasks *sync.WaitGroup, events chan<- event) {
+	followers, pending := map[string]*follower{}, semaphore.NewWeighted(maxPendingSubscriptions)
+	startsLive := w.resumeCursors == nil
+	startFollower := func(source subscriber.Source) {
+		current := followers[source.StreamName]
+		if current == nil {
+			current = &follower{watch: w, pending: pending, events: events, source: source}
+			if !startsLive {
+				current.cursor = max(w.resumeCursors[source.StreamName], cursorAtOldest)
+			}
+			followers[source.StreamName] = current
+		}
+		if current.isRunning.CompareAndSwap(false, true) {
+			tasks.Go(func() { current.run(ctx) })
+		}
+	}
+	// These need no listing, which would omit a stream that was closed meanwhile.
+	for name := range w.resumeCursors {
+		if sources := w.watchlist.selectStreams(name).Sources; len(sources) > 0 && sources[0].StreamName == name {
+			startFollower(sources[0])
+		}
+	}
+	for ; ctx.Err() == nil; _ = retry.Sleep(ctx, retry.AddJitter(listInterval)) {
+		listContext, cancel := context.WithTimeout(ctx, w.timeout)
+		sources, err := w.watchlist.listSources(listContext)
+		cancel()
+		isListed := map[string]bool{}
+		for _, source := range sources {
+			isListed[source.StreamName] = true
+			startFollower(source)
+		}
+		if err == nil {
+			startsLive = false
+			maps.DeleteFunc(followers, func(name string, current *follower) bool { return !isListed[name] && !current.isRunning.Load() })
+		} else if ctx.Err() == nil {
+			w.logger.Warn("cannot list every stream of the watchlist", "error", err)
+			for _, current := range followers {
+				startFollower(current.source)
+			}
+		}
+	}
 }
 
 // follower is one stream of a watch. It outlasts its subscriptions.
