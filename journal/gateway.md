@@ -49,9 +49,25 @@ payload and no confirmation, and one bad line ended the feed.
 | One event ID cannot resume a wildcard. | Such a reconnection replays what relays retain. |
 
 A first version started live whenever it had no cursor file, so an interruption in its first second skipped messages silently. It now writes the file first.
+It also skipped a stream that had closed while it was down, because the listing omits it. Streams with a cursor now start without a listing.
+
+## Measurements
+
+- **History.** Three runs of 40 kills each (gateways, two or three of five relays, the issuer): 188,157 confirmed messages, each received by GET and from replay,
+  none lost, none in a gap, and two duplicates of the durable source in each run. Three planted bugs each failed the check with a lost message: ignoring the cursor file, ignoring
+  `Last-Event-ID`, and resuming one message late. An acknowledgement before the confirmation was not planted.
+- **Weight.** The binary grows from 64.7 to 81.4 MB. Fifty runs of `--version` took 1.37; 1.29; 1.06 s before and 1.42; 1.25; 1.16 s after, at a load average near 50.
+- **Speed** is in [benchmarks](../docs/benchmarks.md#gateway). In a profile, signature checks take 51% of the CPU time, the forwarding goroutine 10% (under 2 µs a message) and
+  the embedded server 7%. The added latency is 0.3 to 0.4 ms at p50 with 10,000 messages a second. At 100,000 the Go subscriber's own p99 varied from 13 to 374 ms with the host's load,
+  and the best run added 11 ms. No machine was quiet enough to separate the gateway's share of that from the scheduler's.
+- **A wrong guess.** The first runs added 65 to 90 ms, and the single forwarding goroutine was the suspect. The test cluster limited each process to two cores, which the signature checks filled.
+- **Reusing the outgoing message** removes what was 27% of the allocated bytes. Its gain in CPU time, 3% of the whole benchmark, lies within the noise.
+
+Next: measure on a quiet host; check signatures in batches in the subscriber, since a watchlist has many small batches at once; and pass whole batches to the forwarding goroutine.
 
 ## Known costs
 
 - A wildcard in the watchlist needs the ledger, until issuers can list streams. `Watchlist.listStreamNames` is the one function to replace.
 - Replay is pipelined. If JetStream refuses one message and stores the next, the repeated one is stored out of order; the predecessor header shows it.
+- Each GET has its own subscriptions, and each may queue 4 MiB, so many slow GETs of large watchlists can use much memory for 10 s.
 - A stream whose first message came while the gateway was down, or a URL that is added later, starts with all that relays retain.
