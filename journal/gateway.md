@@ -55,7 +55,7 @@ It also skipped a stream that had closed while it was down, because the listing 
 
 - **History.** Three runs of 40 kills each (gateways, two or three of five relays, the issuer): 188,157 confirmed messages, each received by GET and from replay,
   none lost, none in a gap, and two duplicates of the durable source in each run. Three planted bugs each failed the check with a lost message: ignoring the cursor file, ignoring
-  `Last-Event-ID`, and resuming one message late. An acknowledgement before the confirmation was not planted.
+  `Last-Event-ID`, and resuming one message late. A fourth, acknowledging the source before the confirmation, failed the test that stops a majority of the relays.
 - **Weight.** The binary grows from 64.7 to 81.4 MB. Fifty runs of `--version` took 1.37; 1.29; 1.06 s before and 1.42; 1.25; 1.16 s after, at a load average near 50.
 - **Speed** is in [benchmarks](../docs/benchmarks.md#gateway). In a profile, signature checks take 51% of the CPU time, the forwarding goroutine 10% (under 2 µs a message) and
   the embedded server 7%. The added latency is 0.3 to 0.4 ms at p50 with 10,000 messages a second. At 100,000 the Go subscriber's own p99 varied from 13 to 374 ms with the host's load,
