@@ -54,6 +54,7 @@ is the design on paper that preceded the code.
 | | [peer-checks](peer-checks.md) | Peers' short checks, and the delay without a sentinel |
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
 | | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |
+| | [counting-jury](counting-jury.md) | Counting juries, and two confirmations for an ejection |
 | | [sentinel-scores](sentinel-scores.md) | Where the sentinel spends its samples |
 | | [free-accounts](free-accounts.md) | Caps on the accounts that set the audit's weights, and what no cap prevents |
 | | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |

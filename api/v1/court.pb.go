@@ -143,7 +143,7 @@ const (
 	PanelTask_PANEL_TASK_SAMPLE PanelTask = 1
 	// Vote the charge of Panel.record, and repeat its downtime. The juror's own samples decide observed_loss.
 	PanelTask_PANEL_TASK_CONFIRM_RECORD PanelTask = 2
-	// The accused is absent or suspended. Attempt handshakes with its node key: vote innocent if the first ones complete,
+	// Rules 2 and 3. The accused is absent or suspended. Attempt handshakes with its node key: vote innocent if the first ones complete,
 	// and otherwise vote the downtime once one completes or the deadline is near.
 	PanelTask_PANEL_TASK_CONNECT PanelTask = 3
 )
@@ -196,9 +196,12 @@ type PanelKind int32
 const (
 	PanelKind_PANEL_KIND_UNSPECIFIED PanelKind = 0
 	// A small panel that decides only whether a jury is worth its audit traffic.
-	PanelKind_PANEL_KIND_SCREENING   PanelKind = 1
-	PanelKind_PANEL_KIND_FIRST_JURY  PanelKind = 2
+	PanelKind_PANEL_KIND_SCREENING  PanelKind = 1
+	PanelKind_PANEL_KIND_FIRST_JURY PanelKind = 2
+	// It follows a first jury in which a bare majority found skips.
 	PanelKind_PANEL_KIND_SECOND_JURY PanelKind = 3
+	// Rules 4. It counts misses over an epoch after those of a confirmation.
+	PanelKind_PANEL_KIND_FOLLOW_UP_JURY PanelKind = 4
 )
 
 // Enum value maps for PanelKind.
@@ -208,12 +211,14 @@ var (
 		1: "PANEL_KIND_SCREENING",
 		2: "PANEL_KIND_FIRST_JURY",
 		3: "PANEL_KIND_SECOND_JURY",
+		4: "PANEL_KIND_FOLLOW_UP_JURY",
 	}
 	PanelKind_value = map[string]int32{
-		"PANEL_KIND_UNSPECIFIED": 0,
-		"PANEL_KIND_SCREENING":   1,
-		"PANEL_KIND_FIRST_JURY":  2,
-		"PANEL_KIND_SECOND_JURY": 3,
+		"PANEL_KIND_UNSPECIFIED":    0,
+		"PANEL_KIND_SCREENING":      1,
+		"PANEL_KIND_FIRST_JURY":     2,
+		"PANEL_KIND_SECOND_JURY":    3,
+		"PANEL_KIND_FOLLOW_UP_JURY": 4,
 	}
 )
 
@@ -711,8 +716,10 @@ type SentinelRecord struct {
 	Samples   *SampleSummary         `protobuf:"bytes,3,opt,name=samples,proto3" json:"samples,omitempty"`
 	// Rules 2, with CHARGE_UNAVAILABLE. The samples count path faults, so they only open a case and are no evidence.
 	HasPathFaults bool `protobuf:"varint,4,opt,name=has_path_faults,json=hasPathFaults,proto3" json:"has_path_faults,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Rules 4. Audit messages that the sentinel has taken from its own budget, and adds to that of the panels.
+	FundedMessages uint32 `protobuf:"varint,70,opt,name=funded_messages,json=fundedMessages,proto3" json:"funded_messages,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SentinelRecord) Reset() {
@@ -771,6 +778,13 @@ func (x *SentinelRecord) GetHasPathFaults() bool {
 		return x.HasPathFaults
 	}
 	return false
+}
+
+func (x *SentinelRecord) GetFundedMessages() uint32 {
+	if x != nil {
+		return x.FundedMessages
+	}
+	return 0
 }
 
 // SampleSummary states what one auditor observed.
@@ -927,7 +941,10 @@ type SamplingHint struct {
 	// Most samples failed, so that a few prove it.
 	IsMostlyDown bool `protobuf:"varint,4,opt,name=is_mostly_down,json=isMostlyDown,proto3" json:"is_mostly_down,omitempty"`
 	// Batches arrived late.
-	IsLate        bool `protobuf:"varint,5,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	IsLate bool `protobuf:"varint,5,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	// Rules 4. Most of them were acknowledged, and then got no frame. No partition causes that, so the accused does not
+	// count toward a shared outage.
+	IsSilent      bool `protobuf:"varint,70,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +1014,13 @@ func (x *SamplingHint) GetIsLate() bool {
 	return false
 }
 
+func (x *SamplingHint) GetIsSilent() bool {
+	if x != nil {
+		return x.IsSilent
+	}
+	return false
+}
+
 // DowntimePeriod states that a relay was down for down_ms, somewhere from started_at_ms to ended_at_ms.
 type DowntimePeriod struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1004,7 +1028,9 @@ type DowntimePeriod struct {
 	StartedAtMs int64 `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	EndedAtMs   int64 `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
 	// The interval's length times the share of its deliveries that failed. An auditor rounds this estimate down.
-	DownMs        int64 `protobuf:"varint,3,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
+	DownMs int64 `protobuf:"varint,3,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
+	// Rules 4. The proof needs samples whose auditor had no route to the relay, or could not resolve its host name.
+	LacksRoute    bool `protobuf:"varint,70,opt,name=lacks_route,json=lacksRoute,proto3" json:"lacks_route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1086,13 @@ func (x *DowntimePeriod) GetDownMs() int64 {
 	return 0
 }
 
+func (x *DowntimePeriod) GetLacksRoute() bool {
+	if x != nil {
+		return x.LacksRoute
+	}
+	return false
+}
+
 // CastVote votes all of the signer's seats on one panel. Signed by a node key.
 type CastVote struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,8 +1110,10 @@ type CastVote struct {
 	// shared but invisible to the ledger, and are set even if it has ended.
 	ControlCount            uint32 `protobuf:"varint,7,opt,name=control_count,json=controlCount,proto3" json:"control_count,omitempty"`
 	UnreachableControlCount uint32 `protobuf:"varint,8,opt,name=unreachable_control_count,json=unreachableControlCount,proto3" json:"unreachable_control_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Rules 4. The signer is the accused, whose process has just started, and the ballot has no finding. See Panel.restarted_at_ms.
+	AnnouncesRestart bool `protobuf:"varint,70,opt,name=announces_restart,json=announcesRestart,proto3" json:"announces_restart,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CastVote) Reset() {
@@ -1167,6 +1202,13 @@ func (x *CastVote) GetUnreachableControlCount() uint32 {
 	return 0
 }
 
+func (x *CastVote) GetAnnouncesRestart() bool {
+	if x != nil {
+		return x.AnnouncesRestart
+	}
+	return false
+}
+
 // Panel is one draw of seats for a case.
 type Panel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1192,12 +1234,16 @@ type Panel struct {
 	Record *SentinelEvidence `protobuf:"bytes,13,opt,name=record,proto3" json:"record,omitempty"`
 	// True when the accused was absent or off its streams during PANEL_TASK_SAMPLE. The panel can convict but not acquit.
 	IsInterrupted bool `protobuf:"varint,14,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
-	// The downtime that a majority of the seats proved; set when the panel ends.
+	// The downtime that a majority of the seats proved, and under rules 4 the confirmation; set when the panel ends.
 	Downtime *DowntimePeriod `protobuf:"bytes,15,opt,name=downtime,proto3" json:"downtime,omitempty"`
 	// What the panel reserved of the PanelBudget.
 	ReservedBillionths uint64 `protobuf:"varint,16,opt,name=reserved_billionths,json=reservedBillionths,proto3" json:"reserved_billionths,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rules 4, with PANEL_TASK_SAMPLE. Seats count the misses of the one epoch that starts at this time.
+	CountsFromMs int64 `protobuf:"varint,70,opt,name=counts_from_ms,json=countsFromMs,proto3" json:"counts_from_ms,omitempty"`
+	// Rules 4. When the accused first announced a restart to this panel, or 0. Seats count no miss of that restart.
+	RestartedAtMs int64 `protobuf:"varint,71,opt,name=restarted_at_ms,json=restartedAtMs,proto3" json:"restarted_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Panel) Reset() {
@@ -1342,6 +1388,20 @@ func (x *Panel) GetReservedBillionths() uint64 {
 	return 0
 }
 
+func (x *Panel) GetCountsFromMs() int64 {
+	if x != nil {
+		return x.CountsFromMs
+	}
+	return 0
+}
+
+func (x *Panel) GetRestartedAtMs() int64 {
+	if x != nil {
+		return x.RestartedAtMs
+	}
+	return 0
+}
+
 // Vote is a recorded CastVote.
 type Vote struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1350,6 +1410,7 @@ type Vote struct {
 	Ballot    *CastVote              `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	CastAtMs  int64                  `protobuf:"varint,4,opt,name=cast_at_ms,json=castAtMs,proto3" json:"cast_at_ms,omitempty"`
 	// Rules 2. The ballot's downtime and Case.prior_downtime exceed what is excused, so its seats count toward an ejection.
+	// Under rules 4 the ballot's downtime lies in the follow-up window of a confirmation.
 	ExceedsExcusedDowntime bool `protobuf:"varint,5,opt,name=exceeds_excused_downtime,json=exceedsExcusedDowntime,proto3" json:"exceeds_excused_downtime,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -1615,8 +1676,12 @@ type Case struct {
 	// Rules 3. The unpaid seat fees of the earlier cases that this one continues, and after its verdict its own too. Only
 	// flags supported those cases. The treasury owes the fees once a successor has evidence or finds a fault.
 	ContingentSeatFees []*OwedSeatFee `protobuf:"bytes,40,rep,name=contingent_seat_fees,json=contingentSeatFees,proto3" json:"contingent_seat_fees,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rules 4. The start of the follow-up window of the case's last confirmation, or 0 without one.
+	FollowUpAtMs int64 `protobuf:"varint,70,opt,name=follow_up_at_ms,json=followUpAtMs,proto3" json:"follow_up_at_ms,omitempty"`
+	// Rules 4. The part of the sentinels' funded_messages that no panel has needed yet.
+	FundedMessages uint64 `protobuf:"varint,71,opt,name=funded_messages,json=fundedMessages,proto3" json:"funded_messages,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -1871,6 +1936,20 @@ func (x *Case) GetContingentSeatFees() []*OwedSeatFee {
 		return x.ContingentSeatFees
 	}
 	return nil
+}
+
+func (x *Case) GetFollowUpAtMs() int64 {
+	if x != nil {
+		return x.FollowUpAtMs
+	}
+	return 0
+}
+
+func (x *Case) GetFundedMessages() uint64 {
+	if x != nil {
+		return x.FundedMessages
+	}
+	return 0
 }
 
 type OwedSeatFee struct {
@@ -3490,13 +3569,14 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
-	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xbe\x01\n" +
+	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xe7\x01\n" +
 	"\x0eSentinelRecord\x12\x1d\n" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
 	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12&\n" +
-	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\"\x80\x04\n" +
+	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\x12'\n" +
+	"\x0ffunded_messages\x18F \x01(\rR\x0efundedMessages\"\x80\x04\n" +
 	"\rSampleSummary\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12!\n" +
@@ -3512,17 +3592,20 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x13log_evidence_millis\x18\x15 \x01(\rR\x11logEvidenceMillis\x129\n" +
 	"\bdowntime\x18\x16 \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\x12/\n" +
 	"\x04hint\x18\x17 \x01(\v2\x1b.streamjury.v1.SamplingHintR\x04hint\x122\n" +
-	"\x15intermittent_until_ms\x18\x18 \x01(\x03R\x13intermittentUntilMs\"\xa8\x01\n" +
+	"\x15intermittent_until_ms\x18\x18 \x01(\x03R\x13intermittentUntilMs\"\xc5\x01\n" +
 	"\fSamplingHint\x12\x19\n" +
 	"\bis_total\x18\x01 \x01(\bR\aisTotal\x12\x17\n" +
 	"\ais_aged\x18\x02 \x01(\bR\x06isAged\x12%\n" +
 	"\x0espares_backups\x18\x03 \x01(\bR\rsparesBackups\x12$\n" +
 	"\x0eis_mostly_down\x18\x04 \x01(\bR\fisMostlyDown\x12\x17\n" +
-	"\ais_late\x18\x05 \x01(\bR\x06isLate\"m\n" +
+	"\ais_late\x18\x05 \x01(\bR\x06isLate\x12\x1b\n" +
+	"\tis_silent\x18F \x01(\bR\bisSilent\"\x8e\x01\n" +
 	"\x0eDowntimePeriod\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12\x17\n" +
-	"\adown_ms\x18\x03 \x01(\x03R\x06downMs\"\xdb\x02\n" +
+	"\adown_ms\x18\x03 \x01(\x03R\x06downMs\x12\x1f\n" +
+	"\vlacks_route\x18F \x01(\bR\n" +
+	"lacksRoute\"\x88\x03\n" +
 	"\bCastVote\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\x04R\x06caseId\x12\x1f\n" +
 	"\vpanel_index\x18\x02 \x01(\rR\n" +
@@ -3532,7 +3615,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\asamples\x18\x05 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12%\n" +
 	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\x12#\n" +
 	"\rcontrol_count\x18\a \x01(\rR\fcontrolCount\x12:\n" +
-	"\x19unreachable_control_count\x18\b \x01(\rR\x17unreachableControlCount\"\xc6\x05\n" +
+	"\x19unreachable_control_count\x18\b \x01(\rR\x17unreachableControlCount\x12+\n" +
+	"\x11announces_restart\x18F \x01(\bR\x10announcesRestart\"\x94\x06\n" +
 	"\x05Panel\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.streamjury.v1.PanelKindR\x04kind\x12!\n" +
 	"\fbeacon_round\x18\x02 \x01(\x04R\vbeaconRound\x12\x1e\n" +
@@ -3552,7 +3636,9 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x06record\x18\r \x01(\v2\x1f.streamjury.v1.SentinelEvidenceR\x06record\x12%\n" +
 	"\x0eis_interrupted\x18\x0e \x01(\bR\risInterrupted\x129\n" +
 	"\bdowntime\x18\x0f \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\x12/\n" +
-	"\x13reserved_billionths\x18\x10 \x01(\x04R\x12reservedBillionths\"\xc9\x01\n" +
+	"\x13reserved_billionths\x18\x10 \x01(\x04R\x12reservedBillionths\x12$\n" +
+	"\x0ecounts_from_ms\x18F \x01(\x03R\fcountsFromMs\x12&\n" +
+	"\x0frestarted_at_ms\x18G \x01(\x03R\rrestartedAtMs\"\xc9\x01\n" +
 	"\x04Vote\x12\x19\n" +
 	"\bjuror_id\x18\x01 \x01(\rR\ajurorId\x12\x1d\n" +
 	"\n" +
@@ -3574,7 +3660,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xf9\v\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xc9\f\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3612,7 +3698,9 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\rsampling_hint\x18\x1d \x01(\v2\x1b.streamjury.v1.SamplingHintR\fsamplingHint\x12,\n" +
 	"\x12suspected_since_ms\x18\x1e \x01(\x03R\x10suspectedSinceMs\x122\n" +
 	"\x15follows_missing_route\x18\x1f \x01(\bR\x13followsMissingRoute\x12L\n" +
-	"\x14contingent_seat_fees\x18( \x03(\v2\x1a.streamjury.v1.OwedSeatFeeR\x12contingentSeatFees\"@\n" +
+	"\x14contingent_seat_fees\x18( \x03(\v2\x1a.streamjury.v1.OwedSeatFeeR\x12contingentSeatFees\x12%\n" +
+	"\x0ffollow_up_at_ms\x18F \x01(\x03R\ffollowUpAtMs\x12'\n" +
+	"\x0ffunded_messages\x18G \x01(\x04R\x0efundedMessages\"@\n" +
 	"\vOwedSeatFee\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x86\x01\n" +
@@ -3765,12 +3853,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x16PANEL_TASK_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PANEL_TASK_SAMPLE\x10\x01\x12\x1d\n" +
 	"\x19PANEL_TASK_CONFIRM_RECORD\x10\x02\x12\x16\n" +
-	"\x12PANEL_TASK_CONNECT\x10\x03*x\n" +
+	"\x12PANEL_TASK_CONNECT\x10\x03*\x97\x01\n" +
 	"\tPanelKind\x12\x1a\n" +
 	"\x16PANEL_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14PANEL_KIND_SCREENING\x10\x01\x12\x19\n" +
 	"\x15PANEL_KIND_FIRST_JURY\x10\x02\x12\x1a\n" +
-	"\x16PANEL_KIND_SECOND_JURY\x10\x03*\xe3\x01\n" +
+	"\x16PANEL_KIND_SECOND_JURY\x10\x03\x12\x1d\n" +
+	"\x19PANEL_KIND_FOLLOW_UP_JURY\x10\x04*\xe3\x01\n" +
 	"\x0eAdmissionClass\x12\x1f\n" +
 	"\x1bADMISSION_CLASS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMISSION_CLASS_EVIDENCE\x10\x01\x12\x1d\n" +

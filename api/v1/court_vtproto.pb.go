@@ -77,6 +77,7 @@ func (m *SentinelRecord) CloneVT() *SentinelRecord {
 	r.Charge = m.Charge
 	r.Samples = m.Samples.CloneVT()
 	r.HasPathFaults = m.HasPathFaults
+	r.FundedMessages = m.FundedMessages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -130,6 +131,7 @@ func (m *SamplingHint) CloneVT() *SamplingHint {
 	r.SparesBackups = m.SparesBackups
 	r.IsMostlyDown = m.IsMostlyDown
 	r.IsLate = m.IsLate
+	r.IsSilent = m.IsSilent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -149,6 +151,7 @@ func (m *DowntimePeriod) CloneVT() *DowntimePeriod {
 	r.StartedAtMs = m.StartedAtMs
 	r.EndedAtMs = m.EndedAtMs
 	r.DownMs = m.DownMs
+	r.LacksRoute = m.LacksRoute
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -173,6 +176,7 @@ func (m *CastVote) CloneVT() *CastVote {
 	r.IsUnreachable = m.IsUnreachable
 	r.ControlCount = m.ControlCount
 	r.UnreachableControlCount = m.UnreachableControlCount
+	r.AnnouncesRestart = m.AnnouncesRestart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -201,6 +205,8 @@ func (m *Panel) CloneVT() *Panel {
 	r.IsInterrupted = m.IsInterrupted
 	r.Downtime = m.Downtime.CloneVT()
 	r.ReservedBillionths = m.ReservedBillionths
+	r.CountsFromMs = m.CountsFromMs
+	r.RestartedAtMs = m.RestartedAtMs
 	if rhs := m.Randomness; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -327,6 +333,8 @@ func (m *Case) CloneVT() *Case {
 	r.SamplingHint = m.SamplingHint.CloneVT()
 	r.SuspectedSinceMs = m.SuspectedSinceMs
 	r.FollowsMissingRoute = m.FollowsMissingRoute
+	r.FollowUpAtMs = m.FollowUpAtMs
+	r.FundedMessages = m.FundedMessages
 	if rhs := m.Flags; rhs != nil {
 		tmpContainer := make([]*Flag, len(rhs))
 		for k, v := range rhs {
@@ -1040,6 +1048,9 @@ func (this *SentinelRecord) EqualVT(that *SentinelRecord) bool {
 	if this.HasPathFaults != that.HasPathFaults {
 		return false
 	}
+	if this.FundedMessages != that.FundedMessages {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1123,6 +1134,9 @@ func (this *SamplingHint) EqualVT(that *SamplingHint) bool {
 	if this.IsLate != that.IsLate {
 		return false
 	}
+	if this.IsSilent != that.IsSilent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1146,6 +1160,9 @@ func (this *DowntimePeriod) EqualVT(that *DowntimePeriod) bool {
 		return false
 	}
 	if this.DownMs != that.DownMs {
+		return false
+	}
+	if this.LacksRoute != that.LacksRoute {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1186,6 +1203,9 @@ func (this *CastVote) EqualVT(that *CastVote) bool {
 		return false
 	}
 	if this.UnreachableControlCount != that.UnreachableControlCount {
+		return false
+	}
+	if this.AnnouncesRestart != that.AnnouncesRestart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1270,6 +1290,12 @@ func (this *Panel) EqualVT(that *Panel) bool {
 		return false
 	}
 	if this.ReservedBillionths != that.ReservedBillionths {
+		return false
+	}
+	if this.CountsFromMs != that.CountsFromMs {
+		return false
+	}
+	if this.RestartedAtMs != that.RestartedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1540,6 +1566,12 @@ func (this *Case) EqualVT(that *Case) bool {
 				return false
 			}
 		}
+	}
+	if this.FollowUpAtMs != that.FollowUpAtMs {
+		return false
+	}
+	if this.FundedMessages != that.FundedMessages {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2669,6 +2701,13 @@ func (m *SentinelRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FundedMessages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FundedMessages))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HasPathFaults {
 		i--
 		if m.HasPathFaults {
@@ -2847,6 +2886,18 @@ func (m *SamplingHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSilent {
+		i--
+		if m.IsSilent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsLate {
 		i--
 		if m.IsLate {
@@ -2930,6 +2981,18 @@ func (m *DowntimePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksRoute {
+		i--
+		if m.LacksRoute {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DownMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownMs))
 		i--
@@ -2977,6 +3040,18 @@ func (m *CastVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncesRestart {
+		i--
+		if m.AnnouncesRestart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.UnreachableControlCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableControlCount))
@@ -3065,6 +3140,20 @@ func (m *Panel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestartedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartedAtMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.CountsFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountsFromMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReservedBillionths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBillionths))
@@ -3405,6 +3494,20 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FundedMessages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FundedMessages))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.FollowUpAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowUpAtMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.ContingentSeatFees) > 0 {
 		for iNdEx := len(m.ContingentSeatFees) - 1; iNdEx >= 0; iNdEx-- {
@@ -5213,6 +5316,9 @@ func (m *SentinelRecord) SizeVT() (n int) {
 	if m.HasPathFaults {
 		n += 2
 	}
+	if m.FundedMessages != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FundedMessages))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5287,6 +5393,9 @@ func (m *SamplingHint) SizeVT() (n int) {
 	if m.IsLate {
 		n += 2
 	}
+	if m.IsSilent {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5305,6 +5414,9 @@ func (m *DowntimePeriod) SizeVT() (n int) {
 	}
 	if m.DownMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DownMs))
+	}
+	if m.LacksRoute {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5340,6 +5452,9 @@ func (m *CastVote) SizeVT() (n int) {
 	}
 	if m.UnreachableControlCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachableControlCount))
+	}
+	if m.AnnouncesRestart {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5409,6 +5524,12 @@ func (m *Panel) SizeVT() (n int) {
 	}
 	if m.ReservedBillionths != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBillionths))
+	}
+	if m.CountsFromMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountsFromMs))
+	}
+	if m.RestartedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5604,6 +5725,12 @@ func (m *Case) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FollowUpAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowUpAtMs))
+	}
+	if m.FundedMessages != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FundedMessages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6746,6 +6873,25 @@ func (m *SentinelRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPathFaults = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FundedMessages", wireType)
+			}
+			m.FundedMessages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FundedMessages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7225,6 +7371,26 @@ func (m *SamplingHint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLate = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSilent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7333,6 +7499,26 @@ func (m *DowntimePeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRoute", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRoute = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7555,6 +7741,26 @@ func (m *CastVote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnnouncesRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8043,6 +8249,44 @@ func (m *Panel) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservedBillionths |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsFromMs", wireType)
+			}
+			m.CountsFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountsFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartedAtMs", wireType)
+			}
+			m.RestartedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartedAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9272,6 +9516,44 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowUpAtMs", wireType)
+			}
+			m.FollowUpAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowUpAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FundedMessages", wireType)
+			}
+			m.FundedMessages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FundedMessages |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // modelPosition is one stream of the accused.
@@ -41,8 +42,8 @@ type auditModel struct {
 	failedLookupRate, refusedSampleRate float64
 	// dialFailureRate is the share of the single dials of a refusing WebSocket URL that have no route.
 	dialFailureRate float64
-	// isTLSReachable confines the outages to the WebSocket URL, which every sample uses.
-	isTLSReachable bool
+	// isOutageShared makes a fifth of the other relays unreachable whenever the accused is.
+	isOutageShared bool
 	// observeStep, when set, is called after each step.
 	observeStep func()
 
@@ -115,16 +116,16 @@ func (m *auditModel) stepCore(event Event) {
 			m.sendEventAt(run.now, SampleEnded(action))
 		case AttemptHandshake:
 			_, isDown := findRange(m.positions[0].relay.outages, m.now)
-			hasFailedLookup := m.drawFailure(m.failedLookupRate) || action.NeedsWebSocketRoute && m.drawFailure(m.dialFailureRate)
-			isDown = hasFailedLookup || isDown && (!m.isTLSReachable || action.NeedsWebSocketRoute)
-			m.sendEventAt(answeredAt, HandshakeEnded{
-				Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute || hasFailedLookup,
-			})
+			m.sendEventAt(answeredAt, HandshakeEnded{Relay: action.Relay, IsUnreachable: isDown})
 		case SendProbe:
 			_, isDown := findRange(m.positions[0].relay.outages, m.now)
 			m.sendEventAt(answeredAt, ProbeEnded{Relay: action.Relay, IsUnreachable: isDown && !m.lacksRoute})
 		case SurveyRelays:
-			m.sendEventAt(answeredAt, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})
+			ended := SurveyEnded{Accused: action.Accused, AttemptCount: action.Count}
+			if _, isDown := findRange(m.positions[0].relay.outages, m.now); isDown && m.isOutageShared {
+				ended.FailedCount = action.Count / 5
+			}
+			m.sendEventAt(answeredAt, ended)
 		case Submit:
 			m.bodies = append(m.bodies, action.Body)
 		}
@@ -173,18 +174,44 @@ func listTimes(start, end, interval time.Duration) (times []time.Duration) {
 // newJuryCase returns a case whose first jury has just been drawn, with seatMessages for the modelled juror.
 func newJuryCase(hint *apiv1.SamplingHint, seatMessages uint32) *apiv1.Case {
 	return &apiv1.Case{
-		Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, SamplingHint: hint, SuspectedSinceMs: scriptStart.UnixMilli(),
-		RulesVersion: 3,
-		Panels:       []*apiv1.Panel{{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, Seats: []uint32{2, 3}, SeatMessageBudget: seatMessages}},
+		Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, SamplingHint: hint, RulesVersion: 4,
+		Panels: []*apiv1.Panel{{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, Seats: []uint32{2, 3}, SeatMessageBudget: seatMessages}},
 	}
 }
 
-// runSeat returns the ballot of a new juror on the last panel of record, and whether it votes for an ejection.
-func (m *auditModel) runSeat(record *apiv1.Case) (ballot *apiv1.CastVote, isEjecting bool) {
+// runSeat returns the ballot of a new juror on the last panel of record, and whether it finds a fault. The accused announces
+// the first outage that is no longer than a restart.
+func (m *auditModel) runSeat(record *apiv1.Case) (ballot *apiv1.CastVote, isAdverse bool) {
+	record = record.CloneVT()
 	end := m.now + court.GetVotingPeriod(record, apiv1.PanelKind_PANEL_KIND_FIRST_JURY, testEpochLength)
+	if record.Panels[0].CountsFromMs = m.getTime().UnixMilli(); record.GetSamplingHint().GetIsAged() {
+		record.Panels[0].CountsFromMs += rules.GetSampleAge(testEpochLength).Milliseconds()
+	}
 	m.core, m.pending = NewJuror(m.newConfig()), nil
 	m.sendEventAt(m.now, CaseUpdated{Case: record, Deadline: scriptStart.Add(end)})
+	for _, position := range m.positions[:min(1, len(m.positions))] {
+		if index := slices.IndexFunc(position.relay.outages, func(outage timeRange) bool {
+			return outage.end > m.now && outage.end-outage.start >= restartDuration/2 && outage.end-outage.start <= restartDuration
+		}); index >= 0 {
+			announced, announcedAt := record.CloneVT(), position.relay.outages[index].end+time.Second
+			announced.Panels[0].RestartedAtMs = scriptStart.Add(announcedAt).UnixMilli()
+			m.sendEventAt(announcedAt, CaseUpdated{Case: announced, Deadline: scriptStart.Add(end)})
+		}
+	}
 	ballot = m.runUntil(end, func(*apiv1.TransactionBody) bool { return true }).GetCastVote()
-	return ballot, ballot.GetFinding() == apiv1.Finding_FINDING_GUILTY ||
-		ballot.GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE && court.ExceedsExcuse(record, record.GetPriorDowntime(), ballot.GetSamples(), testEpochLength)
+	return ballot, ballot.GetFinding() == apiv1.Finding_FINDING_GUILTY || ballot.GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE
+}
+
+// runCase takes one seat's ballots for confirmations, and reports whether they eject: a first jury, and its follow-up.
+func (m *auditModel) runCase(record *apiv1.Case) bool {
+	first, isAdverse := m.runSeat(record)
+	confirmed := first.GetSamples().GetDowntime()
+	if confirmed == nil {
+		return isAdverse
+	}
+	fromMs, _ := rules.GetFollowUpWindow(confirmed.StartedAtMs, confirmed.EndedAtMs, testEpochLength)
+	m.now = max(m.now, time.UnixMilli(fromMs).Sub(scriptStart))
+	second, isAdverse := m.runSeat(record)
+	period := second.GetSamples().GetDowntime()
+	return isAdverse && (period == nil || !period.LacksRoute && !confirmed.LacksRoute && court.FollowsConfirmation(period, confirmed, testEpochLength))
 }

@@ -20,7 +20,6 @@ type availabilityHistory []availability
 // failure, so this understates downtime.
 type availability struct {
 	at        time.Time
-	streamID  uint32
 	class     faultClass
 	lostShare float64
 	// isRefusal marks a failure that would have shown on a silent stream too.
@@ -68,8 +67,7 @@ func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duratio
 	} else if sample.delivered.frames == 0 && !slices.ContainsFunc(*h, func(a availability) bool { return a.isRefusal }) {
 		return // A sample without a message could not have failed as the others did.
 	}
-	observed.lostShare /= max(1, sample.window.emphasis)
-	if observed.streamID = sample.Stream.GetStreamId(); sample.delivered.frames > 0 {
+	if sample.delivered.frames > 0 {
 		observed.deliveredAt = sample.servedAt
 	}
 	index, _ := slices.BinarySearchFunc(*h, observed.at, func(a availability, at time.Time) int { return a.at.Compare(at) })

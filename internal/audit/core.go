@@ -3,7 +3,8 @@
 // and the trials execute them in virtual time.
 //
 // The three share one suspicion score (suspicion.go), one sampler (sampler.go, sample.go), one e-process (evidence.go)
-// and one budget (budget.go). They differ in the parameters of policy.go, and in what they submit to the ledger.
+// and one budget (budget.go). They differ in the parameters of policy.go, and in what they submit to the ledger. A juror
+// has one type for each task of a panel: juror_screening.go, juror_jury.go and juror_record.go.
 //
 // A driver runs one loop for each Core. It calls Step with each Event, and with Tick at GetWakeTime, and executes the
 // returned actions concurrently. All times are network time and never decrease.
@@ -88,8 +89,6 @@ type TargetFetched struct {
 	Relay protocol.RelayID
 	// Target is nil when the ledger did not answer. It has no streams when the relay is unknown or carries none.
 	Target *apiv1.AuditTarget
-	// IsAbsent is the ledger's Relay.absent.
-	IsAbsent bool
 }
 
 // TicketsFetched answers FetchTickets.
@@ -125,12 +124,8 @@ type ProbeEnded struct {
 // HandshakeEnded answers AttemptHandshake.
 type HandshakeEnded struct {
 	Relay protocol.RelayID
-	// IsReachable is true when the handshake with Relay completed, and IsControlReachable when that with a control did.
-	IsReachable, IsControlReachable bool
-	// IsInconclusive is true when the auditor lacked Relay's address, or its own host failed the dial.
-	IsInconclusive bool
-	// LacksRoute is true when the handshake failed because the auditor's host has no route to Relay's address, or cannot resolve it.
-	LacksRoute bool
+	// IsUnreachable is true when the auditor's host has a route to Relay, and the handshake failed.
+	IsUnreachable bool
 }
 
 // SurveyEnded answers SurveyRelays.
@@ -173,14 +168,8 @@ type RunSample struct{ Sample *Sample }
 // SendProbe sends a Probe, with a random slot and nonce, through a stream peer.
 type SendProbe struct{ Position }
 
-// AttemptHandshake completes a TLS handshake pinned to Relay's node key, and closes the connection. If that fails, the
-// driver does the same with each of Controls until one succeeds.
-type AttemptHandshake struct {
-	Relay    protocol.RelayID
-	Controls []protocol.RelayID
-	// With NeedsWebSocketRoute, the attempt also fails if the auditor's host has no route to Relay's WebSocket URL, or cannot resolve it.
-	NeedsWebSocketRoute bool
-}
+// AttemptHandshake completes a TLS handshake pinned to Relay's node key, and closes the connection.
+type AttemptHandshake struct{ Relay protocol.RelayID }
 
 // SurveyRelays attempts a handshake, concurrently, with up to Count distinct relays. The driver draws them at random by
 // stake from the current membership, without Accused and its own relay.

@@ -26,6 +26,9 @@ func (s *sampler) getReservedCost(planned window) cost {
 	return reserved
 }
 
+// maxControls is the number of other relays of which one must answer before a failure counts.
+const maxControls = 3
+
 // failureMessages is what a failed sample adds: a ping or a redial, and the controls.
 const failureMessages = (1 + maxControls) * exchangeMessages
 

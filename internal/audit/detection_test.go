@@ -1,26 +1,19 @@
 package audit
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
-
-// leastSeatMessages is the smallest budget that the ledger gives a seat that samples.
-const leastSeatMessages = 24
 
 var (
 	quietStream = modelStream{frameInterval: 30 * time.Second, heartbeatCount: 9}
 	fastStream  = modelStream{frameInterval: time.Millisecond}
-	silenceHint = &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true, SparesBackups: true}
 )
 
 func isRecord(body *apiv1.TransactionBody) bool { return body.GetSubmitSentinelRecord() != nil }
@@ -35,100 +28,8 @@ func TestSentinelAllegesTheSilenceOfQuietStreams(t *testing.T) {
 	for seed := range 10 {
 		model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true}, subscriberCount: 40}}, seed)
 		record := model.runUntilRecord(testEpochLength, 0, time.Second)
-		require.True(t, court.AllegesSilence(record.GetSamples().GetHint()), "seed %d: %v", seed, record)
+		require.True(t, record.GetSamples().GetHint().GetIsTotal(), "seed %d: %v", seed, record)
 	}
-}
-
-func TestEmptyWindowDoesNotRefuteASilence(t *testing.T) {
-	const failedCount = 20
-	silent := sampler{suspect: &suspect{focus: focus{failedCount: failedCount, totalCount: failedCount, silentCount: failedCount}}}
-	estimate := downtime{firstAt: scriptStart, failedCount: failedCount, servedCount: 1}
-	silent.history = availabilityHistory{{at: scriptStart.Add(time.Second)}}
-	require.True(t, court.AllegesSilence(silent.describeFailures(estimate)))
-	silent.history[0].deliveredAt = silent.history[0].at
-	require.False(t, court.AllegesSilence(silent.describeFailures(estimate)))
-}
-
-func TestSmallestSeatEjectsARelayThatForwardsNothing(t *testing.T) {
-	for _, stream := range []modelStream{quietStream, fastStream} {
-		model := newAuditModel([]modelPosition{{stream: stream, relay: modelRelay{isSilent: true}, subscriberCount: 40}}, 1)
-		ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages))
-		require.True(t, isEjecting, "%v", ballot)
-		require.LessOrEqual(t, ballot.GetSamples().GetMessageCount(), uint32(leastSeatMessages))
-		require.Less(t, model.now, testEpochLength*3/2)
-	}
-}
-
-func TestSlowHandshakeDoesNotEndASilenceWatch(t *testing.T) {
-	for _, isSilent := range []bool{true, false} {
-		relay := modelRelay{isSilent: isSilent, handshakeDelay: time.Second}
-		model := newAuditModel([]modelPosition{{stream: quietStream, relay: relay, subscriberCount: 40}}, 1)
-		ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages))
-		require.Equal(t, isSilent, isEjecting, "%v", ballot)
-	}
-}
-
-func TestSmallestSeatEjectsASilentRelayThatClosesIdleConnections(t *testing.T) {
-	model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true, connectionTimeout: time.Minute}, subscriberCount: 40}}, 1)
-	var err error
-	if ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages)); !isEjecting {
-		err = fmt.Errorf("the seat voted %v", ballot.GetFinding())
-	}
-	expectedfailure.Require(t, "closed-connection-ends-silence-watch", err, "voted FINDING_ABSTAIN")
-}
-
-func TestSilenceWatchCountsWhileTheRelayHoldsItsStream(t *testing.T) {
-	for name, test := range map[string]struct {
-		changeStream    func(*apiv1.AuditStream)
-		expectsEjection bool
-	}{
-		"last subscriber left": {func(stream *apiv1.AuditStream) { stream.SubscriberCount = 0 }, true},
-		"stream reassigned":    {func(stream *apiv1.AuditStream) { stream.StreamId++ }, false},
-		"service key replaced": {func(stream *apiv1.AuditStream) { stream.ServiceKey = []byte{1} }, false},
-	} {
-		model := newAuditModel([]modelPosition{{stream: quietStream, relay: modelRelay{isSilent: true}, subscriberCount: 1}}, 1)
-		model.observeStep = func() {
-			if model.now > testEpochLength/2 {
-				model.target = nil
-				test.changeStream(model.getTarget().Streams[0])
-			}
-		}
-		ballot, isEjecting := model.runSeat(newJuryCase(silenceHint, leastSeatMessages))
-		require.Equal(t, test.expectsEjection, isEjecting, "%s: %v", name, ballot)
-	}
-}
-
-func TestSilenceWatchFindsNoFaultOfAnHonestRelay(t *testing.T) {
-	longest := rules.GetExcusedOutage(testEpochLength)
-	for name, position := range map[string]modelPosition{
-		"served": {stream: quietStream},
-		"silent for the excused outage": {stream: quietStream, relay: modelRelay{getUpstreamDelay: func(publishedAt time.Duration) time.Duration {
-			if publishedAt <= 0 {
-				return 0
-			}
-			return max(0, longest-publishedAt)
-		}}},
-		"stopped publisher": {stream: modelStream{frameInterval: time.Second, stoppedAt: 1}},
-		"restart":           {stream: quietStream, relay: modelRelay{isSilent: true, outages: []timeRange{{time.Minute, 2 * time.Minute}}}},
-	} {
-		position.subscriberCount = 40
-		ballot, _ := newAuditModel([]modelPosition{position}, 1).runSeat(newJuryCase(silenceHint, leastSeatMessages))
-		require.Equal(t, apiv1.Finding_FINDING_ABSTAIN, ballot.GetFinding(), name)
-	}
-}
-
-func TestSilenceWatchOfAnIsolatedAuditorHasNoResult(t *testing.T) {
-	model := sampleModel{stream: quietStream, target: modelRelay{isSilent: true, ignoresPings: true}}
-	require.False(t, model.runCustomWindow(window{duration: testEpochLength, isWatch: true, isBrief: true}, 0).isConclusive())
-	model.target.ignoresPings = false
-	require.True(t, model.runCustomWindow(window{duration: testEpochLength, isWatch: true, isBrief: true}, 0).hasLoss())
-}
-
-func TestSchedulingDelayDoesNotVoidASilenceWatch(t *testing.T) {
-	model := sampleModel{stream: quietStream, target: modelRelay{isSilent: true}}
-	sample := model.runCustomWindow(window{duration: testEpochLength, isWatch: true, isBrief: true}, 0)
-	sample.DiscardDowntime()
-	require.True(t, sample.hasLoss())
 }
 
 func TestSentinelFindsADropperThatNobodyReports(t *testing.T) {
@@ -188,27 +89,12 @@ func TestRelayWithoutARouteIsAccusedButNeverEjected(t *testing.T) {
 		require.Zero(t, epoch.quality[scriptedTarget].GetFailedSampleCount(), "the sentinel must report no failed sample")
 	}
 
-	ballot, _ := newModel().runSeat(newJuryCase(record.GetSamples().GetHint(), rules.OutageSeatMessages))
-	require.True(t, ballot.GetIsUnreachable())
-	require.Positive(t, ballot.GetUnreachableControlCount())
-	require.Equal(t, ballot.GetControlCount(), ballot.GetUnreachableControlCount(), "the ledger must take the outage as shared")
+	ballot, _ := newModel().runSeat(newJuryCase(record.GetSamples().GetHint(), rules.CountingSeatMessages))
+	require.True(t, ballot.GetSamples().GetDowntime().GetLacksRoute())
 
 	model = newModel()
 	model.startWatcher(NewPeer(model.newConfig()), NetworkUpdated{UnwatchedDeliveries: 1_000_000}, listTimes(0, testEpochLength, time.Second))
 	require.Nil(t, model.runUntil(testEpochLength, func(*apiv1.TransactionBody) bool { return true }), "a peer must risk no deposit")
-}
-
-func TestRelayWithoutARouteToItsWebSocketURLIsUnreachable(t *testing.T) {
-	isUnreachable := func(task apiv1.PanelTask, followsMissingRoute bool) bool {
-		model, record := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1), newJuryCase(nil, rules.JurySeatMessages)
-		model.lacksRoute, model.isTLSReachable, record.Panels[0].Task, record.FollowsMissingRoute = true, true, task, followsMissingRoute
-		ballot, isEjecting := model.runSeat(record)
-		require.True(t, !isEjecting || court.HasMissingRouteMark(ballot))
-		return ballot.GetIsUnreachable()
-	}
-	require.True(t, isUnreachable(apiv1.PanelTask_PANEL_TASK_SAMPLE, false))
-	require.True(t, isUnreachable(apiv1.PanelTask_PANEL_TASK_CONNECT, true))
-	require.False(t, isUnreachable(apiv1.PanelTask_PANEL_TASK_CONNECT, false), "an unused URL must not prolong another suspension")
 }
 
 func TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// prepareClaim returns the claim for the path faults of the epoch that ends at end, or nil while none is due. It has the
+// prepareClaim returns the claim for the downtime of the epoch that ends at end, or nil while none is due. It has the
 // rate of a subscriber's receipts: the two longest outages count once, and other loss rules.WithholdingMultiplier times.
 func (s *suspect) prepareClaim(end time.Time, epochLength time.Duration) *apiv1.WithholdingClaim {
 	start := end.Add(-epochLength)
-	if s.accusedAt[classPath].Before(start.Add(-epochLength)) {
+	if oldest := start.Add(-epochLength); s.accusedAt[classPath].Before(oldest) && s.accusedAt[classDeclared].Before(oldest) {
 		return nil
 	}
 	var worst downtime

@@ -213,9 +213,9 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 	e.runningCount++
 	audited.runningCount, audited.hasOpenedSample = audited.runningCount+1, true
 	planned.order.window.ignoresSilence = planned.order.window.isRapid && audited.hasPartialLoss
-	planned.order.window.isPaired = planned.order.window.extension == 0 && (due.hint.GetIsLate() || audited.showsLateness())
+	planned.order.window.isPaired = !planned.order.window.isExtended && (due.hint.GetIsLate() || audited.showsLateness())
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
-		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket, needsRoute: audited.hasRecentRoutedFailure(now, e.config.EpochLength),
+		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
 		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
 		sampler:      due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum, reservation: reservation,
 		timing: subscribercore.Timing{
@@ -255,8 +255,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 }
 
 // verifySample adds a sample to the evidence once the target is recent enough. Loss needs a current allowance.
-// Downtime needs a target from after the sample, because a relay rightly refuses a stream that has moved, and one that
-// is cut off from the ledger cannot know its streams.
+// Downtime needs a target from after the sample, because a relay rightly refuses a stream that has moved.
 func (e *engine) verifySample(now time.Time, audited *suspect, sample *Sample) {
 	var oldest time.Time
 	hasDowntime := sample.getDowntimeLoss() > 0
@@ -273,7 +272,7 @@ func (e *engine) verifySample(now time.Time, audited *suspect, sample *Sample) {
 		if len(audited.unverified) < maxQueuedSamples {
 			audited.unverified = append(audited.unverified, sample)
 		}
-	case !hasDowntime || audited.owesSample(sample):
+	case !hasDowntime || audited.hasStream(sample.Stream):
 		audited.allowances.recordDeliveries(now, unreportedGrowth*audited.deliveries)
 		audited.addEvidence(sample, e.config.EpochLength)
 		e.judgeSample(now, audited, sample)

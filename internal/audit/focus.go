@@ -14,9 +14,9 @@ const briefWindowEpochs = 0.05
 // focus adapts an audit to the kind of downtime that its samples, or another auditor's, have shown. Like a change of
 // rate it only alters exposure, so the evidence stays valid whatever the hint.
 type focus struct {
-	// sampler, when set, is the only one in use. It spends up to messagesPerEpoch, on up to samplesPerEpoch.
-	sampler                           *sampler
-	messagesPerEpoch, samplesPerEpoch float64
+	// sampler, when set, is the only one in use. It spends messagesPerEpoch.
+	sampler          *sampler
+	messagesPerEpoch float64
 
 	// Of the failedCount samples with downtime, totalCount did not get their first batch in time, and backupCount aged as a backup link.
 	failedCount, totalCount, backupCount int
@@ -54,12 +54,9 @@ func (f *focus) addSample(sample *Sample) {
 func (s *sampler) describeFailures(estimate downtime) *apiv1.SamplingHint {
 	f, isAged := &s.suspect.focus, s.index == agedSampler
 	isMostlyDown := estimate.failedCount > minConclusiveCount*(1+estimate.servedCount)
-	// A window without a message is served by any relay, so only a batch refutes a silence.
-	hasDelivered := slices.ContainsFunc(s.history, func(observed availability) bool { return observed.deliveredAt.After(estimate.firstAt) })
-	isSilent := !isAged && isMostlyDown && !hasDelivered && 2*f.silentCount > f.failedCount
 	return &apiv1.SamplingHint{
-		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0 || isSilent,
-		IsMostlyDown: isMostlyDown,
+		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0,
+		IsMostlyDown: isMostlyDown || s.suspect.isTotallySilent() || s.suspect.countFailed() == s.suspect.sampleCount, IsSilent: 2*f.silentCount > f.failedCount,
 	}
 }
 
@@ -69,7 +66,7 @@ func (f *focus) getRate(current *sampler, defaultRate float64) float64 {
 	case nil:
 		return defaultRate
 	case current:
-		return min(f.messagesPerEpoch, f.samplesPerEpoch*current.meanCost.messages)
+		return f.messagesPerEpoch
 	}
 	return 0
 }
@@ -83,9 +80,13 @@ func (s *sampler) setHint(hint *apiv1.SamplingHint, epochLength time.Duration) {
 
 // adaptWindow keeps a short window for lateness, which may end long before a silence does.
 func (s *sampler) adaptWindow(planned window, epochLength time.Duration) window {
+	planned.isPaired = s.hint.GetIsLate()
 	if planned.isBrief = s.hint.GetIsTotal(); planned.isBrief && !s.hint.GetIsLate() {
 		duration := max(planned.duration, scaleDuration(epochLength, briefWindowEpochs))
-		planned.extension = duration.Seconds()/planned.duration.Seconds() - 1
+		if s.hint.GetIsSilent() && s.hint.GetIsMostlyDown() { // A missing heartbeat shows that, on any stream.
+			duration = scaleDuration(epochLength, briefWindowEpochs)
+		}
+		planned.isWhole, planned.isExtended = true, duration > planned.duration
 		planned.duration, planned.meanMessages = duration, planned.countMessages(duration)
 	}
 	return planned

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 func newIdlePositions(relay modelRelay) []modelPosition {
@@ -21,7 +22,7 @@ func TestRelayOfIdleStreamsOwesItsHeartbeats(t *testing.T) {
 			record := model.runUntilRecord(testEpochLength)
 			require.NotNil(t, record, "%s, seed %d", name, seed)
 			require.Zero(t, model.getTarget().GetStreams()[0].GetMessagesPerEpoch())
-			ballot, _ := newAuditModel(model.positions, seed).runSeat(newJuryCase(record.GetSamples().GetHint(), leastSeatMessages))
+			ballot, _ := newAuditModel(model.positions, seed).runSeat(newJuryCase(record.GetSamples().GetHint(), rules.LeastCountingSeatMessages))
 			require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding(), "%s, seed %d", name, seed)
 		}
 	}
@@ -31,8 +32,7 @@ func TestHonestRelayOfIdleStreamsIsNotEjected(t *testing.T) {
 	for seed := range 10 {
 		require.Nil(t, newAuditModel(newIdlePositions(modelRelay{}), seed).runUntilRecord(testWindow), "seed %d", seed)
 		for _, relay := range []modelRelay{{}, {refusalRate: 0.01}, {outages: []timeRange{{time.Minute, time.Minute + testEpochLength}}}} {
-			ballot, isEjecting := newAuditModel(newIdlePositions(relay), seed).runSeat(newJuryCase(nil, 400))
-			require.False(t, isEjecting, "seed %d: %v", seed, ballot)
+			require.False(t, newAuditModel(newIdlePositions(relay), seed).runCase(newJuryCase(nil, 400)), "seed %d", seed)
 		}
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// runSeatAcrossLedgerOutage steps a juror once a second, except in pause, and returns its ballot with its time. The ledger
+// runSeatAcrossLedgerOutage steps a juror once a second, and returns its ballot with its time. The ledger
 // is down in outage, which it adds to the panel's period of half an epoch.
-func runSeatAcrossLedgerOutage(t *testing.T, panel *apiv1.Panel, outage, pause timeRange, answerAction func(time.Duration, Action) Event) (*apiv1.CastVote, time.Duration) {
+func runSeatAcrossLedgerOutage(t *testing.T, panel *apiv1.Panel, outage timeRange, answerAction func(time.Duration, Action) Event) (*apiv1.CastVote, time.Duration) {
 	const detectionDelay = 10 * time.Second
 	panel.Seats, panel.SeatMessageBudget = []uint32{2, 3}, cmp.Or(panel.SeatMessageBudget, rules.JurySeatMessages)
 	record := &apiv1.Case{Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, Panels: []*apiv1.Panel{panel}}
@@ -22,9 +22,7 @@ func runSeatAcrossLedgerOutage(t *testing.T, panel *apiv1.Panel, outage, pause t
 	for elapsed := time.Duration(0); elapsed < 10*testEpochLength; elapsed += time.Second {
 		var event Event = CaseUpdated{Case: record, Deadline: scriptStart.Add(testEpochLength/2 + min(max(0, elapsed-outage.start), outage.end-outage.start))}
 		_, isLedgerDown := findRange([]timeRange{outage}, elapsed)
-		if _, isPaused := findRange([]timeRange{pause}, elapsed); isPaused {
-			continue
-		} else if isLedgerDown && elapsed-outage.start >= detectionDelay {
+		if isLedgerDown && elapsed-outage.start >= detectionDelay {
 			event = LedgerStalled{Since: scriptStart.Add(outage.start)}
 		} else if isLedgerDown {
 			event = Tick{}
@@ -42,8 +40,6 @@ func runSeatAcrossLedgerOutage(t *testing.T, panel *apiv1.Panel, outage, pause t
 					events = append(events, fetched)
 				case FetchTickets:
 					events = append(events, TicketsFetched{Request: action, Tickets: slices.Repeat([]Ticket{{Credential: true}}, len(action.Orders))})
-				case SurveyRelays:
-					events = append(events, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})
 				default:
 					events = append(events, answerAction(elapsed, action))
 				}
@@ -60,7 +56,7 @@ func TestLedgerOutageAcquitsNobody(t *testing.T) {
 	for outage, losses := range map[timeRange][]timeRange{short: {{short.start, short.start + 10*time.Second}, {short.end, never}}, long: {{long.end, never}}} {
 		for _, loss := range losses {
 			panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_SCREENING, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE}
-			ballot, votedAt := runSeatAcrossLedgerOutage(t, panel, outage, timeRange{}, func(elapsed time.Duration, action Action) Event {
+			ballot, votedAt := runSeatAcrossLedgerOutage(t, panel, outage, func(elapsed time.Duration, action Action) Event {
 				sample, now := action.(RunSample).Sample, scriptStart.Add(elapsed)
 				sample.openedAt, sample.endedAt, sample.servedAt, sample.delivered, sample.cost = now, now, now, newCost(1), newCost(3)
 				if _, isDropping := findRange([]timeRange{loss}, elapsed); isDropping {
@@ -72,36 +68,4 @@ func TestLedgerOutageAcquitsNobody(t *testing.T) {
 			require.NotEqual(t, apiv1.Finding_FINDING_INNOCENT, ballot.GetFinding(), "outage %v, loss %v", outage, loss)
 		}
 	}
-}
-
-func TestUnobservedTimeIsNoDowntime(t *testing.T) {
-	unobserved := timeRange{60 * time.Second, 260 * time.Second}
-	for name, c := range map[string]struct {
-		outage, pause timeRange
-		result        HandshakeEnded
-	}{
-		"no ledger": {outage: unobserved, result: HandshakeEnded{IsInconclusive: true}},
-		"paused":    {pause: unobserved},
-		"isolated":  {},
-	} {
-		panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_CONNECT}
-		ballot, votedAt := runSeatAcrossLedgerOutage(t, panel, c.outage, c.pause, func(elapsed time.Duration, _ Action) Event {
-			result := HandshakeEnded{IsControlReachable: true}
-			if _, isUnobserved := findRange([]timeRange{unobserved}, elapsed); isUnobserved {
-				result = c.result
-			}
-			result.Relay = scriptedTarget
-			return result
-		})
-		require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding(), name)
-		require.LessOrEqual(t, ballot.GetSamples().GetDowntime().GetDownMs(), (votedAt - (unobserved.end - unobserved.start)).Milliseconds(), name)
-	}
-}
-
-func TestJurorThatCannotAffordItsSurveyDoesNotAcquitAnUnreachableRelay(t *testing.T) {
-	panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_CONNECT, SeatMessageBudget: rules.SurveyMessages - 1}
-	ballot, _ := runSeatAcrossLedgerOutage(t, panel, timeRange{}, timeRange{}, func(time.Duration, Action) Event {
-		return HandshakeEnded{Relay: scriptedTarget, IsControlReachable: true}
-	})
-	require.Equal(t, apiv1.Finding_FINDING_ABSTAIN, ballot.GetFinding())
 }

@@ -19,15 +19,6 @@ type seatPacing struct {
 // sampleCosts holds the estimated and the actual cost of a jury seat's ended samples, as parts of its budget.
 type sampleCosts struct{ reservedShare, chargedShare float64 }
 
-// getRateFactor converts a rate at the estimated cost into one at the actual cost, if that is lower. The estimate assumes
-// typicalRoundTrip, which is most of a brief sample of a fast stream. The factor depends only on earlier samples.
-func (c sampleCosts) getRateFactor() float64 {
-	if c.chargedShare == 0 {
-		return 1
-	}
-	return max(1, c.reservedShare/c.chargedShare)
-}
-
 // recordSampleCost counts at least the price of the sample's ticket, because the issuer enforces the budget in those prices.
 func (s *suspect) recordSampleCost(sample *Sample) {
 	if s.policy != &jurorPolicy {

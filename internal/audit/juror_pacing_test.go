@@ -1,16 +1,13 @@
 package audit
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // measureSpentShare returns the mean part of their budget that seats with expectedFinding spent on fastStream. Its
@@ -53,42 +50,22 @@ func newBriefSampleModel(relay modelRelay, seed int) *auditModel {
 	return newAuditModel([]modelPosition{{stream: modelStream{frameInterval: 6 * time.Millisecond}, relay: relay, subscriberCount: 40}}, seed)
 }
 
-func TestSmallSeatEjectsARefusingRelayOfAFastStream(t *testing.T) {
-	requireRateBound(t, 0.03, 100, func(seed int) bool {
-		model := newBriefSampleModel(modelRelay{}, seed)
-		model.dialFailureRate, model.refusedSampleRate = 0.2, 0.5
-		ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, 250))
-		return !isEjecting || court.HasMissingRouteMark(ballot)
-	})
-}
-
-func TestFasterBriefSamplesEjectNoRelayForPermittedFaults(t *testing.T) {
-	outage := timeRange{0, testEpochLength / 4}
-	restart := timeRange{testEpochLength / 2, testEpochLength/2 + rules.GetExcusedRestart(testEpochLength)}
-	for _, seatMessages := range []uint32{250, rules.DowntimeSeatMessages} {
-		requireRateBound(t, 1.0/jurorThreshold, 100, func(seed int) bool {
-			model := newBriefSampleModel(modelRelay{outages: []timeRange{outage, restart}, refusalRate: rules.AllowedLoss}, seed)
-			record := newJuryCase(&apiv1.SamplingHint{IsTotal: true}, seatMessages)
-			record.SuspectedSinceMs = 1 // Any proof of intermittent downtime ejects.
-			_, isEjecting := model.runSeat(record)
-			return isEjecting
+func TestSmallSeatEjectsARefusingRelayOfAFastStreamDespiteFailedLookups(t *testing.T) {
+	for dialFailureRate, maxMissRate := range map[float64]float64{0.2: 0.03, 0.5: 1.0 / 3} {
+		requireRateBound(t, maxMissRate, 100, func(seed int) bool {
+			model := newBriefSampleModel(modelRelay{}, seed)
+			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
+			return !model.runCase(newJuryCase(totalHint, 250))
 		})
 	}
 }
 
-func TestSmallSeatEjectsARefusingRelayIfHalfOfItsLookupsFail(t *testing.T) {
-	const seatCount = 50
-	ejectingCount := 0
-	for seed := range seatCount {
-		model := newBriefSampleModel(modelRelay{}, seed)
-		model.dialFailureRate, model.refusedSampleRate = 0.5, 0.5
-		if ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, 250)); isEjecting && !court.HasMissingRouteMark(ballot) {
-			ejectingCount++
-		}
+func TestFasterBriefSamplesEjectNoRelayForPermittedFaults(t *testing.T) {
+	outage, restartAt := timeRange{0, testEpochLength / 4}, testEpochLength*3/2
+	for _, seatMessages := range []uint32{250, rules.CountingSeatMessages} {
+		requireRateBound(t, seatError, 100, func(seed int) bool {
+			relay := modelRelay{outages: []timeRange{outage, {restartAt, restartAt + restartDuration}}, refusalRate: rules.AllowedLoss}
+			return newBriefSampleModel(relay, seed).runCase(newJuryCase(totalHint, seatMessages))
+		})
 	}
-	var err error
-	if 3*ejectingCount < 2*seatCount {
-		err = fmt.Errorf("%d of %d seats voted to eject, expected at least two thirds", ejectingCount, seatCount)
-	}
-	expectedfailure.Require(t, "frequent-failed-lookups-delay-ejection", err, `\d+ of \d+ seats voted to eject`)
 }

@@ -24,25 +24,18 @@ type smallBudget struct {
 	deliveredByStream map[uint32]cost
 }
 
-// fitSeatToBudget follows each target. It changes a jury seat only before its first sample. A hint keeps its windows and rates.
-func (j *Juror) fitSeatToBudget(_ time.Time, audited *suspect) {
-	fresh := &audited.samplers[freshSampler]
-	if audited.policy != &jurorPolicy || audited.smallBudget != nil || audited.hasOpenedSample {
+// fitSmallBudget precedes the first sample of a jury seat without a hint.
+func (s *suspect) fitSmallBudget(logThreshold float64, epochLength time.Duration) {
+	fresh := &s.samplers[freshSampler]
+	seatMessages := s.budget.capacity.messages * jurorPolicy.logThreshold / logThreshold
+	if seatMessages >= ordinarySampleCount*fresh.meanCost.messages {
 		return
 	}
-	logThreshold := j.findSeat(audited.relay).logThreshold
-	seatMessages := audited.budget.capacity.messages * jurorPolicy.logThreshold / logThreshold
-	if hinted := audited.focus.sampler; hinted != nil && seatMessages < ordinarySampleCount*max(budgetedSampleMessages, hinted.meanCost.messages) {
-		hinted.evidence.singlePenalty = penaltyPerLogThreshold * logThreshold
-	}
-	if audited.pacing == nil || seatMessages >= ordinarySampleCount*fresh.meanCost.messages {
-		return
-	}
-	audited.smallBudget = &smallBudget{seatMessages: seatMessages, deliveredByStream: map[uint32]cost{}}
+	s.smallBudget = &smallBudget{seatMessages: seatMessages, deliveredByStream: map[uint32]cost{}}
 	fresh.evidence = &evidence{
 		weights: [measureCount]float64{measureAnchored: 0.8, measureOpening: 0.2}, isBrief: true, singlePenalty: penaltyPerLogThreshold * logThreshold,
 	}
-	fresh.planStreams(j.config.EpochLength)
+	fresh.planStreams(epochLength)
 }
 
 // recordBatchSize plans the windows again after a sample has changed the estimate of its stream's batch size.

@@ -25,10 +25,3 @@ func TestSmallSeatKeepsItsTailAtTheFullLossAllowance(t *testing.T) {
 		})
 	}
 }
-
-func TestSmallSeatEjectsNoRelayForPermittedFaults(t *testing.T) {
-	forEachExcusedRelay(t, 1.0/jurorThreshold, 4*jurorTrialCount, func(model *auditModel, seed int) bool {
-		_, isEjecting := model.runSeat(newSmallJuryCase(seed))
-		return isEjecting
-	})
-}

@@ -7,42 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
-
-func TestFailedLookupsShieldNoRefusingRelay(t *testing.T) {
-	for seed := range 20 {
-		model := newAuditModel(newPositions(1, modelRelay{}), seed)
-		model.failedLookupRate, model.refusedSampleRate = 0.2, 0.5
-		ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, rules.DowntimeSeatMessages))
-		require.False(t, court.HasMissingRouteMark(ballot), "seed %d", seed)
-		require.True(t, isEjecting, "seed %d", seed)
-	}
-}
-
-func TestFailedLookupsVoidNoFailedHandshakes(t *testing.T) {
-	for seed := range 5 {
-		model, record := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), seed), newJuryCase(nil, rules.JurySeatMessages)
-		model.failedLookupRate, record.Panels[0].Task = 0.1, apiv1.PanelTask_PANEL_TASK_CONNECT
-		ballot, _ := model.runSeat(record)
-		require.True(t, ballot.GetIsUnreachable(), "seed %d", seed)
-		require.False(t, court.HasMissingRouteMark(ballot), "seed %d", seed)
-	}
-}
-
-func TestFailedLookupsAddNothingToAnExcusedOutage(t *testing.T) {
-	outage := timeRange{0, testEpochLength / 4}
-	for seed := range 60 {
-		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{outage}}), seed)
-		model.failedLookupRate = []float64{0.1, 0.5, 0.9}[seed%3]
-		ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, rules.DowntimeSeatMessages))
-		if !court.HasMissingRouteMark(ballot) {
-			require.False(t, isEjecting || ballot.GetIsUnreachable(), "seed %d", seed)
-			require.LessOrEqual(t, ballot.GetSamples().GetDowntime().GetDownMs(), outage.end.Milliseconds(), "seed %d", seed)
-		}
-	}
-}
 
 func TestSentinelClaimsOnlyTheDowntimeOfSamplesWithARoute(t *testing.T) {
 	outage := timeRange{0, testEpochLength / 2}
@@ -74,7 +40,7 @@ func TestFailedLookupVoidsNoSentinelRecord(t *testing.T) {
 	record.Panels[0].Record = &apiv1.SentinelEvidence{Record: &apiv1.SentinelRecord{Charge: apiv1.Charge_CHARGE_UNAVAILABLE, Samples: summary}}
 	ballot, _ := model.runSeat(record)
 	require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding())
-	require.False(t, court.HasMissingRouteMark(ballot))
+	require.False(t, ballot.GetSamples().GetDowntime().GetLacksRoute())
 }
 
 func TestPeerCountsAMissingRouteOnlyIfItsProbeCannotConnect(t *testing.T) {
@@ -108,16 +74,6 @@ func TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial(t *testing.T) {
 	}
 }
 
-func TestHandshakeWithoutARouteCostsNoSurvey(t *testing.T) {
-	for _, lacksRoute := range []bool{false, true} {
-		juror, record := NewJuror(newAuditModel(nil, 1).newConfig()), newJuryCase(nil, rules.ConnectionSeatMessages)
-		record.Panels[0].Task = apiv1.PanelTask_PANEL_TASK_CONNECT
-		juror.Step(scriptStart, CaseUpdated{Case: record, Deadline: scriptStart.Add(testEpochLength)})
-		actions := juror.Step(scriptStart, HandshakeEnded{Relay: scriptedTarget, IsControlReachable: true, LacksRoute: lacksRoute})
-		require.Equal(t, lacksRoute, countActions[SurveyRelays](actions) == 0)
-	}
-}
-
 func TestMissingRouteBetweenRoutedFailuresIsNotClaimed(t *testing.T) {
 	const phaseLength = testEpochLength / 10
 	model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1)
@@ -130,7 +86,7 @@ func TestMissingRouteBetweenRoutedFailuresIsNotClaimed(t *testing.T) {
 	require.LessOrEqual(t, claim.GetDeliveryLossMs(), routedMs)
 }
 
-func TestMissingRouteBackdatesNoSuspicion(t *testing.T) {
+func TestAccusationOfAMissingRouteHasNoPeriod(t *testing.T) {
 	model := newAuditModel(newPositions(1, modelRelay{}), 1)
 	model.failedLookupRate = 1
 	record := model.runUntilRecord(testEpochLength, listTimes(0, testEpochLength, time.Second)...)
@@ -138,13 +94,20 @@ func TestMissingRouteBackdatesNoSuspicion(t *testing.T) {
 	require.Nil(t, record.GetSamples().GetDowntime())
 }
 
-func TestFrequentFailedLookupsShieldNoRefusingRelay(t *testing.T) {
-	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, rules.DowntimeSeatMessages: 0.7} {
+func TestFailedLookupsShieldNoRefusingRelay(t *testing.T) {
+	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, 2 * rules.CountingSeatMessages: 0.7} {
 		requireRateBound(t, 0.01, 50, func(seed int) bool {
 			model := newAuditModel(newPositions(1, modelRelay{}), seed)
 			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
-			ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, seatMessages))
-			return !isEjecting || court.HasMissingRouteMark(ballot)
+			return !model.runCase(newJuryCase(totalHint, seatMessages))
 		})
+	}
+}
+
+func TestFailedLookupsAddNothingToAnExcusedOutage(t *testing.T) {
+	for seed := range 60 {
+		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, testEpochLength / 4}}}), seed)
+		model.failedLookupRate = []float64{0.1, 0.5, 0.9}[seed%3]
+		require.False(t, model.runCase(newJuryCase(totalHint, rules.CountingSeatMessages)), "seed %d", seed)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
@@ -149,8 +148,8 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 	if found, isDue := p.takeAccusation(now, audited); isDue {
 		share--
 		summary := audited.summarizeSamples(now, found)
-		if audited.showsOnlySilence() {
-			summary.Hint = court.NewSilenceHint()
+		if audited.showsOnlySilence() { // Its first samples may also have shown skips.
+			summary.Hint = &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true, IsSilent: true}
 		}
 		p.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_FlagRelay{FlagRelay: &apiv1.FlagRelay{
 			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary,

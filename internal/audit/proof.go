@@ -11,12 +11,9 @@ import (
 type proof struct {
 	class    faultClass
 	logValue float64
-	// sampler is nil for a proof by handshakes.
-	sampler *sampler
+	sampler  *sampler
 	// downtime is unset for classRelay.
 	downtime downtime
-	// isIntermittent is true when the proof holds without any excusedRunCount runs of failures.
-	isIntermittent bool
 }
 
 // findProof returns the first class, from firstClass, whose evidence has reached logThreshold.
@@ -51,13 +48,7 @@ func (s *suspect) summarizeSamples(now time.Time, found proof) *apiv1.SampleSumm
 		LogEvidenceMillis: uint32(1000 * max(0, found.logValue)),
 	}
 	if found.class != classRelay {
-		summary.Downtime = found.downtime.encodePeriod()
-		if found.sampler != nil {
-			summary.Hint = found.sampler.describeFailures(found.downtime)
-		}
-		if found.isIntermittent {
-			summary.IntermittentUntilMs = found.sampler.history.getRecurrenceMs(found.downtime.lastAt, periodsPerEpoch*s.allowances.periodLength)
-		}
+		summary.Downtime, summary.Hint = found.downtime.encodePeriod(), found.sampler.describeFailures(found.downtime)
 	}
 	return summary
 }

@@ -52,8 +52,6 @@ type Sample struct {
 	LacksRoute bool
 	// awaitsRoutedDial stands for LacksRoute while retryMissingRoute repeats a dial.
 	awaitsRoutedDial bool
-	// needsRoute ends the sample without a result if its first dial has no route.
-	needsRoute bool
 
 	sampler *sampler
 	window  window
@@ -91,7 +89,6 @@ type Sample struct {
 	outage      outage
 	// isSilent is true once an outage is confirmed in which the relay sent no frame for longer than its heartbeats allow.
 	isSilent bool
-	watch    silenceWatch
 	pairing  pairing
 	gap      declaredGap
 
@@ -152,10 +149,6 @@ func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) 
 }
 
 func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
-	if s.window.isWatch {
-		s.observeWatchedTarget(now, event)
-		return
-	}
 	observation := s.classifyEvent(now, &s.link, event)
 	fault, missedCount := observation.Fault, observation.Missed.Messages
 	isSigned := event.Kind == subscribercore.LinkAck || event.Kind == subscribercore.LinkFrame && !s.link.isResumed
@@ -188,6 +181,8 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 		s.endOutage(now)
 	case fault != subscribercore.FaultNone:
 		s.extendOutage(now, fault)
+	case event.Kind == subscribercore.LinkPong:
+		s.outage.isAnswered = s.outage.fault == subscribercore.FaultSilence
 	}
 }
 
@@ -301,8 +296,6 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		return s.actions
 	} else if s.gap.controlCount > 0 {
 		return s.completeSample(now)
-	} else if s.window.isWatch {
-		return s.advanceWatch(now)
 	}
 	if isDue(now, s.switchAt) && s.link.Link != nil {
 		s.switchAt = time.Time{}

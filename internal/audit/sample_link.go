@@ -98,8 +98,7 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		if l.fedAt = now; !wasOpen {
 			l.handshakeDuration = now.Sub(l.dialedAt)
 		}
-		// A watch sends only its final Ping. It could not tell that Pong from an earlier one.
-		if observation.ShouldPing && !s.window.isWatch {
+		if observation.ShouldPing {
 			s.sendRequest(l, PingLink, subscribercore.Mode{})
 		}
 	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) < 2*s.timing.Deadline:

@@ -19,6 +19,8 @@ type outage struct {
 	fault subscribercore.Fault
 	// isConjecture is true for a silence that the stream's own may explain.
 	isConjecture bool
+	// isAnswered is true once the relay has answered a Ping in a silence, so its process has run throughout.
+	isAnswered bool
 	// beganWithoutRoute is true if a dial before referenceAt had no route.
 	beganWithoutRoute bool
 	// controlAt is the earliest time to ask a control. It lets a Pong explain a silence first.
@@ -73,9 +75,6 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 	o := &s.outage
 	switch {
 	case s.window.isBackup && (o.fault == subscribercore.FaultDisconnected && s.windowStart.IsZero()): // A full relay may displace a backup link.
-		return true
-	case s.LacksRoute && s.needsRoute && s.lastLinkID == 1:
-		s.cost = cost{} // Nothing has reached a relay.
 		return true
 	case !o.referenceAt.IsZero():
 		if isDue(now, o.confirmAt) && o.reference.IsAfter(s.latest) && s.getNextOwedTime().After(o.owedAt) {
@@ -211,12 +210,8 @@ func (s *Sample) getFailureTime() time.Time {
 	return cmp.Or(s.outage.referenceAt, s.pairing.failedAt, s.gap.declaredAt, s.endedAt)
 }
 
-// DiscardDowntime is called on a done sample whose timing the auditor's own host may have caused. Skips still count, and
-// so does a silence watch, whose result depends only on the order of the relay's frames.
+// DiscardDowntime is called on a done sample whose timing the auditor's own host may have caused. Skips still count.
 func (s *Sample) DiscardDowntime() {
-	if s.window.isWatch {
-		return
-	}
 	for measure := range s.loss {
 		s.loss[measure][classDeclared], s.loss[measure][classPath] = 0, 0
 	}

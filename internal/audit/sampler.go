@@ -33,18 +33,14 @@ type window struct {
 	isRapid, ignoresSilence bool
 	// isBrief ends the window at its first batch that is in time. isPaired dates late frames with a concurrent control.
 	isBrief, isPaired bool
-	// isWatch marks the subscription of sample_silence.go.
-	isWatch bool
-	// extension is the part by which a brief window was lengthened. Its stream is drawn as often, and so is exposed more.
-	extension float64
+	// A whole window is brief, and loses all of its messages or none. It isExtended if that made it longer.
+	isWhole, isExtended bool
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
 	// ageingMessages is the most that the window's age may cost on average.
 	ageingMessages float64
 	// reportedExposure, when set, is the relative exposure that the stream's loss reports earn.
 	reportedExposure float64
-	// emphasis, when set, multiplies the exposure of the window's stream.
-	emphasis float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
 	weightSum float64
 }
@@ -59,7 +55,10 @@ func (w window) getRelativeExposure() float64 {
 	if w.reportedExposure > 0 {
 		return w.reportedExposure
 	}
-	return cmp.Or(w.emphasis, 1) * (1 + w.extension) * math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
+	if w.isWhole { // Its stream is drawn in proportion to its deliveries, so each failure weighs the same.
+		return max(rules.AllowedLoss, w.meanMessages)
+	}
+	return math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
 }
 
 // getWeight returns the relative rate at which stream is drawn.
@@ -86,6 +85,9 @@ func (w window) estimateCost() cost {
 		live -= w.duration
 		estimate.add(newCost(exchangeMessages), 1/(1+w.meanMessages)) // An empty window asks a control.
 	}
+	if w.isPaired {
+		estimate.add(newCost(exchangeMessages), 1)
+	}
 	estimate.add(cost{messages: w.countMessages(live), frames: min(w.countMessages(live), maxBatchesPerS*live.Seconds())}, 1)
 	return estimate
 }
@@ -100,8 +102,6 @@ type sampler struct {
 	hint *apiv1.SamplingHint
 	// samplesPerS is the rate at which the suspect's next opening was drawn.
 	samplesPerS float64
-
-	streamEmphasis
 
 	// cumulativeWeights is parallel to suspect.streams.
 	cumulativeWeights []float64
@@ -144,7 +144,6 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 		maxBatches:     max(maxBurstFactor*min(class.meanMessages, windowClasses[agedSampler].meanMessages), expectedBatches),
 		ageingMessages: max(class.meanMessages, expectedBatches/maxBurstFactor),
 		isRapid:        s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
-		emphasis: s.getEmphasis(stream),
 	}, epochLength)
 }
 
@@ -162,7 +161,6 @@ func (s *sampler) getReportedExposure(stream *apiv1.AuditStream, duration time.D
 func (s *sampler) planStreams(epochLength time.Duration) {
 	var weightSum, messageSum float64
 	var costSum cost
-	s.planEmphasis(epochLength)
 	s.cumulativeWeights, s.meanCost = slices.Grow(s.cumulativeWeights[:0], len(s.suspect.streams)), cost{}
 	for _, stream := range s.suspect.streams {
 		planned := s.getWindow(stream, epochLength)

@@ -18,6 +18,10 @@ const (
 	// budgetedSampleMessages is the cost of a sample up to which the rates and budgets need no scaling.
 	budgetedSampleMessages = firstStageMessages / 2
 
+	// failuresPerEpoch is twice what a proof needs, and leaves few gaps in the estimate of a long outage.
+	failuresPerEpoch = 40.0
+	// declaredRateFactor shortens the interval of a record of declared loss, which lengthens its follow-up window.
+	declaredRateFactor = 2.5
 	// provedRateFactor slows the samples of downtime that is already proved.
 	provedRateFactor = 0.15
 	// lowFill is the part of the budget that speed may not spend.
@@ -48,6 +52,8 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 	}
 	if now.Before(s.provedUntil) {
 		rate *= provedRateFactor
+	} else if s.policy.baseRate == 0 && index == freshSampler && 2*s.failedCounts[classDeclared] > max(s.countFailed(), 2*minConclusiveCount) {
+		rate *= declaredRateFactor
 	}
 	return rate
 }

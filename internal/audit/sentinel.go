@@ -7,7 +7,6 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
@@ -31,6 +30,9 @@ type epochRecord struct {
 
 // complaintMessages is about what one complaint about an honest relay costs.
 const complaintMessages = 30
+
+// maxFundedShare of the budget pays for the largest jury that the ledger orders in a small network.
+const maxFundedShare = 1.0 / 6
 
 // NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first NetworkUpdated.
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
@@ -92,7 +94,7 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	if !sample.hasLoss() {
 		return
 	}
-	if sample.getLoss(classPath) > 0 && !sample.LacksRoute { // Only jurors can tell whether the relay or this host lacks the route.
+	if sample.getDowntimeLoss() > 0 && !sample.LacksRoute { // Only jurors can tell whether the relay or this host lacks the route.
 		if failedAt := sample.getFailureTime(); now.Sub(failedAt) < scaleDuration(s.config.EpochLength, accusationEpochs) {
 			record = s.ensureEpochRecord(failedAt) // Its claims are not yet due.
 		}
@@ -100,24 +102,30 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	}
 	audited.adaptSamplers(s.config.EpochLength)
 	isRepeat := !audited.accusedAt[classPath].IsZero()
-	found, isDue := s.takeAccusation(now, audited)
-	if !isDue && sample.getLoss(classDeclared) > 0 {
-		found, isDue = s.takeIntermittentRecord(now, sample.sampler)
-	}
-	if isDue {
+	if found, isDue := s.takeAccusation(now, audited); isDue {
 		summary := audited.summarizeSamples(now, found)
 		if found.class == classPath && audited.lacksRoute {
 			summary.Downtime = found.getRoutedPeriod(s.config.EpochLength)
 		}
-		if found.class == classPath && audited.isTotallySilent() {
-			summary.Hint = court.NewSilenceHint()
-		} else if summary.GetHint().GetIsAged() && !isRepeat {
+		if summary.GetHint().GetIsAged() && !isRepeat {
 			summary.Hint.SparesBackups = false // Few samples aged that way, and it costs the first jury far less.
 		}
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{
 			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary, HasPathFaults: found.class == classPath,
+			FundedMessages: s.fundJury(now, audited, found),
 		}}})
 	}
+}
+
+// fundJury pays for the two juries that a relay's first two accusations of path faults obtain. A relay that is accused
+// more often has probably been acquitted, and must not take the budget from the search. A jury on a total silence costs little.
+func (s *Sentinel) fundJury(now time.Time, audited *suspect, found proof) uint32 {
+	if found.class != classPath || audited.fundedJuryCount == 2 || audited.isTotallySilent() {
+		return 0
+	}
+	audited.fundedJuryCount++
+	spareMessages := max(0, s.budget.refill(now)-lowFill/2) * s.budget.capacity.frames
+	return uint32(s.budget.spendMessages(now, min(rules.MaxFundedMessages, maxFundedShare*s.budget.capacity.frames, spareMessages)))
 }
 
 // applySettlement submits what is due for the settled epochs. A claim waits for its proof while the ledger accepts it.

@@ -28,7 +28,7 @@ const (
 )
 
 // samplingHints holds no hint, and one for each way in which a hint changes a juror's samples.
-var samplingHints = []*apiv1.SamplingHint{nil, {IsTotal: true}, {IsTotal: true, IsMostlyDown: true}, {IsLate: true}, {IsTotal: true, IsAged: true}}
+var samplingHints = []*apiv1.SamplingHint{nil, {IsTotal: true}, {}, {IsLate: true}, {IsTotal: true, IsAged: true}}
 
 func requireRateBound(t *testing.T, bound float64, trialCount int, isExceeded func(seed int) bool) {
 	t.Helper()
@@ -171,13 +171,8 @@ func TestSentinelEvidenceKeepsItsTailAtTheFullLossAllowance(t *testing.T) {
 func exceedsJurorTail(positions []modelPosition, seed int) bool {
 	model := newAuditModel(positions, seed)
 	highest := model.trackLogEvidence(func() *engine { return &model.core.(*Juror).engine })
-	model.runSeat(newJuryCase(samplingHints[seed%len(samplingHints)], rules.DowntimeSeatMessages))
+	model.runSeat(newJuryCase(samplingHints[seed%len(samplingHints)], rules.CountingSeatMessages))
 	return *highest >= -math.Log(testTail)
-}
-
-func TestJurorEvidenceExceedsItsTailAtTheEjectedLoss(t *testing.T) {
-	require.True(t, exceedsJurorTail(newPositions(20, modelRelay{skipRate: rules.EjectedLoss}), 0))
-	require.True(t, exceedsJurorTail(newPositions(20, modelRelay{refusalRate: rules.EjectedLoss}), 1))
 }
 
 func TestJurorEvidenceKeepsItsTailAtTheFullLossAllowance(t *testing.T) {
@@ -202,53 +197,22 @@ func forEachExcusedRelay(t *testing.T, bound float64, trialCount int, isEjected 
 
 func TestSentinelEjectsNoRelayForPermittedFaults(t *testing.T) {
 	forEachExcusedRelay(t, 1/rules.RecordThreshold, sentinelTrialCount/2, func(model *auditModel, _ int) bool {
-		openCase := newJuryCase(nil, 0)
+		var confirmations []*apiv1.DowntimePeriod
 		model.startSuspiciousSentinel()
 		return model.runUntil(testWindow, func(body *apiv1.TransactionBody) bool {
 			record := body.GetSubmitSentinelRecord()
 			if record == nil || record.GetHasPathFaults() {
 				return false
 			}
-			isEjecting := record.GetCharge() == apiv1.Charge_CHARGE_DROPPING || court.ExceedsExcuse(openCase, openCase.PriorDowntime, record.GetSamples(), testEpochLength)
-			openCase.PriorDowntime = append(openCase.PriorDowntime, record.GetSamples().GetDowntime())
-			return isEjecting
+			period := record.GetSamples().GetDowntime()
+			confirmations = append(confirmations, period)
+			return period == nil || slices.ContainsFunc(confirmations, func(confirmed *apiv1.DowntimePeriod) bool {
+				return court.FollowsConfirmation(period, confirmed, testEpochLength)
+			})
 		}) != nil
 	})
 }
 
-// Each jury's downtime enters the record of the next one.
-func TestJurorEjectsNoRelayForPermittedFaults(t *testing.T) {
-	forEachExcusedRelay(t, 1.0/jurorThreshold, jurorTrialCount, func(model *auditModel, seed int) bool {
-		openCase := newJuryCase(samplingHints[seed%len(samplingHints)], rules.DowntimeSeatMessages)
-		for model.now < testWindow {
-			ballot, isEjecting := model.runSeat(openCase)
-			if isEjecting {
-				return true
-			} else if ballot.GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE {
-				openCase.PriorDowntime = append(slices.Clip(openCase.PriorDowntime), ballot.GetSamples().GetDowntime())
-			}
-		}
-		return false
-	})
-}
-
-func TestJurorEjectsForFaultsThatNoPartitionExplains(t *testing.T) {
-	silenceTenth := func(positions []modelPosition) []modelPosition {
-		return changePositions(positions, 10, func(position *modelPosition) { position.relay.isSilent = true })
-	}
-	for name, positions := range map[string][]modelPosition{
-		"silence on 1 of 10 streams": silenceTenth(newPositions(10, modelRelay{})),
-		"silence on 7 of 70 streams": silenceTenth(newPositions(70, modelRelay{})),
-		"refusals on all 10 streams": newPositions(10, modelRelay{refusalRate: rules.EjectedLoss}),
-		"refusals on all 70 streams": newPositions(70, modelRelay{refusalRate: rules.EjectedLoss}),
-		"six outages in every epoch": newPositions(20, modelRelay{outages: listRecurringRanges(0, testEpochLength/6, testEpochLength/30)}),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			requireRateBound(t, 0.1, jurorTrialCount, func(seed int) bool {
-				_, isEjecting := newAuditModel(positions, seed).runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, rules.DowntimeSeatMessages))
-				return !isEjecting
-			})
-		})
-	}
+func TestJurorEvidenceExceedsItsTailAtTheEjectedLoss(t *testing.T) {
+	require.True(t, exceedsJurorTail(newPositions(20, modelRelay{skipRate: rules.EjectedLoss}), 0))
 }

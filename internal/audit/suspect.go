@@ -45,9 +45,10 @@ type suspect struct {
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.
-	pausedUntil time.Time
-	provedUntil time.Time
-	accusedAt   [classCount]time.Time
+	pausedUntil     time.Time
+	provedUntil     time.Time
+	accusedAt       [classCount]time.Time
+	fundedJuryCount int
 	// stalledAt is set while a seat waits for the ledger. It then opens no sample, and its audit does not end.
 	stalledAt time.Time
 
@@ -65,11 +66,8 @@ type suspect struct {
 	streams     []*apiv1.AuditStream
 	deliveries  float64
 	payPerEpoch uint64
-	isAbsent    bool
 	// lacksRoute is true once a dial has failed because the auditor's host has no route to the relay.
 	lacksRoute bool
-	// routedFailureAt is when a seat's sample with a route last showed downtime.
-	routedFailureAt time.Time
 	// targetAt is when the copy of the target was requested, and requestedAt when the next one was, or zero.
 	targetAt, requestedAt time.Time
 	// unverified holds failed samples until a newer target shows what the relay owed.
@@ -90,7 +88,7 @@ type suspect struct {
 
 func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, epochLength time.Duration) {
 	s.allowances.followRates(unreportedGrowth * sumRateChanges(s.target, fetched.Target))
-	s.target, s.sponsor, s.endpoint, s.isAbsent = fetched.Target, sponsor, fetched.Target.GetRelay(), fetched.IsAbsent
+	s.target, s.sponsor, s.endpoint = fetched.Target, sponsor, fetched.Target.GetRelay()
 	s.planTarget(epochLength)
 }
 
@@ -130,21 +128,7 @@ func sumRateChanges(previous, current *apiv1.AuditTarget) (sum float64) {
 
 // hasStream reports whether the relay must still accept a ticket that was ordered for stream.
 func (s *suspect) hasStream(stream *apiv1.AuditStream) bool {
-	return containsStream(s.streams, stream)
-}
-
-// owesSample reports whether a target from after sample confirms its downtime. A silence watch needs only the relay's
-// position, not its subscribers: it outlasts many subscriptions, and a seat that discards one watch must abstain.
-func (s *suspect) owesSample(sample *Sample) bool {
-	streams := s.streams
-	if sample.window.isWatch {
-		streams = s.target.GetStreams()
-	}
-	return !s.isAbsent && containsStream(streams, sample.Stream)
-}
-
-func containsStream(streams []*apiv1.AuditStream, stream *apiv1.AuditStream) bool {
-	return slices.ContainsFunc(streams, func(current *apiv1.AuditStream) bool {
+	return slices.ContainsFunc(s.streams, func(current *apiv1.AuditStream) bool {
 		return current.GetStreamId() == stream.GetStreamId() && slices.Equal(current.GetServiceKey(), stream.GetServiceKey())
 	})
 }

@@ -18,7 +18,7 @@ func GetTicketPrice(messagesPerS float64, batchLimit uint32) float64 {
 
 // GetBatchCount returns the batches that the sample's tickets must cover: twice as many as it expects.
 func (o TicketOrder) GetBatchCount() uint32 {
-	if o.window.extension > 0 && o.window.age == 0 { // A brief window ends at its first batch. Those in flight at the close need no ticket.
+	if o.window.isExtended && o.window.age == 0 { // A brief window ends at its first batch. Those in flight at the close need no ticket.
 		return 2
 	}
 	return uint32(min(2*o.window.estimateCost().frames, math.MaxUint32))

@@ -86,8 +86,8 @@ func (a *auditor) waitUntilAuditable(ctx context.Context) bool {
 	var warning sync.Once
 	_, err := a.View.WaitUntil(ctx, func(snapshot *view.Snapshot) bool {
 		_, isSynchronized := a.View.GetNetworkTime()
-		if isSynchronized && snapshot.Status.GetRulesVersion() < 2 {
-			warning.Do(func() { a.Logger.Warn("the audit waits until the admin activates rules version 2") })
+		if isSynchronized && snapshot.Status.GetRulesVersion() < 4 {
+			warning.Do(func() { a.Logger.Warn("the audit waits until the admin activates rules version 4") })
 			return false
 		}
 		return isSynchronized && snapshot.Status.GetEpoch() > 0
@@ -112,7 +112,7 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 	case audit.SendProbe:
 		return a.probePeer(ctx, action.Position)
 	case audit.AttemptHandshake:
-		return a.compareHandshakes(ctx, action)
+		return audit.HandshakeEnded{Relay: action.Relay, IsUnreachable: errors.Is(a.attemptHandshake(ctx, action.Relay), errUnreachable)}
 	case audit.SurveyRelays:
 		return a.surveyRelays(ctx, action)
 	case audit.ForwardReport:
@@ -129,12 +129,8 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 func (a *auditor) fetchTarget(ctx context.Context, relay protocol.RelayID) audit.TargetFetched {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	fetched := audit.TargetFetched{Relay: relay}
-	record, err := a.Client.GetRelay(ctx, relay)
-	if err == nil {
-		fetched.IsAbsent = record.GetAbsent()
-		fetched.Target, err = a.Client.GetAuditTarget(ctx, relay)
-	}
+	target, err := a.Client.GetAuditTarget(ctx, relay)
+	fetched := audit.TargetFetched{Relay: relay, Target: target}
 	if errors.Is(err, client.ErrNotFound) {
 		fetched.Target = new(apiv1.AuditTarget)
 	} else if err != nil {
@@ -164,6 +160,8 @@ func describeTransaction(body *apiv1.TransactionBody) []any {
 	switch flag, vote, record := body.GetFlagRelay(), body.GetCastVote(), body.GetSubmitSentinelRecord(); {
 	case flag != nil:
 		return []any{"action", "flag", "accused_id", flag.GetAccusedId(), "charge", flag.GetCharge(), describeSamples(flag.GetSamples())}
+	case vote.GetAnnouncesRestart():
+		return []any{"action", "restart", "case_id", vote.GetCaseId()}
 	case vote != nil:
 		return []any{"action", "vote", "case_id", vote.GetCaseId(), "finding", vote.GetFinding(), describeSamples(vote.GetSamples())}
 	case record != nil:

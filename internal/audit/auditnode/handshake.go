@@ -26,56 +26,32 @@ func (a *auditor) fetchRelay(ctx context.Context, relay protocol.RelayID) (*apiv
 	return a.Client.GetRelay(queryContext, relay)
 }
 
-func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID, needsWebSocketRoute bool) error {
+func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) error {
 	record, err := a.fetchRelay(ctx, relay)
 	if err != nil {
 		return err
 	}
-	return a.dialRelay(ctx, record, needsWebSocketRoute)
+	return a.dialRelay(ctx, record)
 }
 
 // dialControl counts a missing route as errUnreachable while the control awaits a verdict. The ledger counts that relay
 // toward a shared outage only afterwards, and a partition may cut off some relays' name servers too.
 func (a *auditor) dialControl(ctx context.Context, record *apiv1.Relay) error {
-	err := a.dialRelay(ctx, record, false)
+	err := a.dialRelay(ctx, record)
 	if errors.Is(err, errNoRoute) && record.GetOpenCaseId() != 0 && record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_ACTIVE {
 		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	return err
 }
 
-func (a *auditor) dialRelay(ctx context.Context, record *apiv1.Relay, needsWebSocketRoute bool) error {
+func (a *auditor) dialRelay(ctx context.Context, record *apiv1.Relay) error {
 	endpoint := &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()}
-	if needsWebSocketRoute {
-		endpoint.WebsocketUrl = record.GetWebsocketUrl()
-	}
-	return a.dialEndpoint(ctx, endpoint)
-}
-
-// dialEndpoint needs only a route to the endpoint's WebSocket URL, if it has one. Samples prove any other fault of that URL.
-func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoint) error {
-	err := a.testConnection(ctx, func(ctx context.Context) (*relayclient.Connection, error) {
-		return relayclient.Dial(ctx, a.AuditDial, endpoint)
-	})
-	if err != nil || endpoint.GetWebsocketUrl() == "" {
-		return err
-	}
-	err = a.testConnection(ctx, func(ctx context.Context) (*relayclient.Connection, error) {
-		return relayclient.DialWebSocket(ctx, a.AuditDial, endpoint)
-	})
-	if errors.Is(err, errNoRoute) {
-		return err
-	}
-	return nil
-}
-
-func (a *auditor) testConnection(ctx context.Context, dial func(context.Context) (*relayclient.Connection, error)) error {
-	timeout := min(max(a.epochLength/40, time.Second), requestTimeout) // Jurors try every T/40.
+	timeout := min(max(a.epochLength/40, time.Second), requestTimeout)
 	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
 	defer cancelDial()
 	a.meter.addMessages(kindSubscription, 2)
 	endMeasurement := a.delays.startMeasurement()
-	connection, err := dial(dialContext)
+	connection, err := relayclient.Dial(dialContext, a.AuditDial, endpoint)
 	if wasDelayed := endMeasurement() > timeout/delayDivisor; err != nil {
 		switch {
 		case wasDelayed && dialContext.Err() != nil:
@@ -89,15 +65,6 @@ func (a *auditor) testConnection(ctx context.Context, dial func(context.Context)
 	}
 	connection.Close()
 	return nil
-}
-
-func (a *auditor) compareHandshakes(ctx context.Context, attempt audit.AttemptHandshake) audit.HandshakeEnded {
-	err := a.attemptHandshake(ctx, attempt.Relay, attempt.NeedsWebSocketRoute)
-	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil, LacksRoute: errors.Is(err, errNoRoute)}
-	if ended.IsInconclusive = err != nil && !ended.LacksRoute && !errors.Is(err, errUnreachable); err != nil && !ended.IsInconclusive {
-		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control, false) == nil })
-	}
-	return ended
 }
 
 func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) audit.SurveyEnded {

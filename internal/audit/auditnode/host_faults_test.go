@@ -68,7 +68,7 @@ func TestHandshakeFailureOfTheAuditorsHostDoesNotCount(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			})
-			err := tested.dialEndpoint(t.Context(), &apiv1.RelayEndpoint{NodeKey: identity.GenerateKey().Public().Bytes(), Address: "127.0.0.1:1"})
+			err := tested.dialRelay(t.Context(), &apiv1.Relay{NodeKey: identity.GenerateKey().Public().Bytes(), Address: "127.0.0.1:1"})
 			if c.isUnreachable {
 				require.ErrorIs(t, err, errUnreachable, name)
 			} else {
@@ -176,7 +176,7 @@ func TestMissingRouteIsComparedWithAControl(t *testing.T) {
 		tested.runSample(t.Context(), time.Now(), sample, nil)
 		require.True(t, sample.LacksRoute)
 		require.True(t, hasDialedControl.Load())
-		require.ErrorIs(t, tested.dialEndpoint(t.Context(), sample.Target), errNoRoute)
+		require.ErrorIs(t, tested.dialRelay(t.Context(), &apiv1.Relay{NodeKey: sample.Target.NodeKey, Address: sample.Target.Address}), errNoRoute)
 		time.Sleep(time.Second) // The monitor's goroutine must end.
 	})
 }

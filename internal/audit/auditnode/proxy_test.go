@@ -66,7 +66,7 @@ func TestFailureOfTheAuditorsProxyDoesNotCount(t *testing.T) {
 				sample.Target.Address = test.address
 				tested.runSample(t.Context(), time.Now(), sample, nil)
 				require.Equal(t, test.lacksRoute, sample.LacksRoute)
-				err = tested.dialEndpoint(t.Context(), sample.Target)
+				err = tested.dialRelay(t.Context(), &apiv1.Relay{NodeKey: sample.Target.NodeKey, Address: sample.Target.Address})
 				require.Equal(t, test.lacksRoute, errors.Is(err, errNoRoute), err)
 				require.Equal(t, test.isUnreachable, errors.Is(err, errUnreachable), err)
 			})

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -83,7 +84,16 @@ func (r *Relay) runCores(ctx context.Context, relayID uint32) {
 	tasks.Go(func() { r.juror.runCore(ctx, audit.NewJuror(a.newCoreConfig(self))) })
 	tasks.Go(func() { r.followPeers(ctx, self) })
 	tasks.Go(func() { r.followCases(ctx, self) })
+	tasks.Go(func() { r.announceRestart(ctx) })
 	tasks.Wait()
+}
+
+// announceRestart tells a jury that samples this relay that its process has just started.
+func (r *Relay) announceRestart(ctx context.Context) {
+	snapshot := r.auditor.View.GetSnapshot()
+	if announcement := court.NewRestartAnnouncement(snapshot.Cases[protocol.CaseID(snapshot.Relay.GetOpenCaseId())]); announcement != nil {
+		r.auditor.submitTransaction(ctx, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: announcement}})
+	}
 }
 
 func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {

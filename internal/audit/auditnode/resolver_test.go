@@ -2,8 +2,6 @@ package auditnode
 
 import (
 	"context"
-	"crypto/tls"
-	"io"
 	"net"
 	"syscall"
 	"testing"
@@ -14,7 +12,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/transport"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 func TestResolverFailureCountsAsAMissingRoute(t *testing.T) {
@@ -33,7 +30,7 @@ func TestResolverFailureCountsAsAMissingRoute(t *testing.T) {
 		sample := newPeerSample()
 		sample.Target.Address = address
 		tested.runSample(t.Context(), time.Now(), sample, nil)
-		require.ErrorIs(t, tested.dialEndpoint(t.Context(), sample.Target), expected)
+		require.ErrorIs(t, tested.dialRelay(t.Context(), &apiv1.Relay{NodeKey: sample.Target.NodeKey, Address: sample.Target.Address}), expected)
 		require.Equal(t, address != "127.0.0.1:1", sample.LacksRoute)
 	}
 	t.Run("no answer", func(t *testing.T) { checkAddress(t, "relay.test:1", errNoRoute) })
@@ -41,30 +38,6 @@ func TestResolverFailureCountsAsAMissingRoute(t *testing.T) {
 	t.Run("refused query", func(t *testing.T) { checkAddress(t, "relay.test:1", errNoRoute) })
 	t.Run("IP address", func(t *testing.T) { checkAddress(t, "127.0.0.1:1", errUnreachable) })
 	net.DefaultResolver.PreferGo, net.DefaultResolver.Dial = false, nil
-}
-
-func TestHandshakeNeedsOnlyARouteToTheWebSocketURL(t *testing.T) {
-	nodeKey := identity.GenerateKey()
-	certificate, err := transport.NewCertificate(nodeKey)
-	require.NoError(t, err)
-	for webSocketErr, expected := range map[error]error{&net.DNSError{}: errNoRoute, newDialError(syscall.ECONNREFUSED): nil} {
-		synctest.Test(t, func(t *testing.T) {
-			tested := newTestAuditor(func(_ context.Context, _, address string) (net.Conn, error) {
-				if address == "relay.test:80" {
-					return nil, webSocketErr
-				}
-				near, far := net.Pipe()
-				go func() {
-					defer far.Close()
-					_, _ = io.Copy(io.Discard, tls.Server(far, transport.NewServerConfig(certificate)))
-				}()
-				return near, nil
-			})
-			endpoint := &apiv1.RelayEndpoint{NodeKey: nodeKey.Public().Bytes(), Address: "127.0.0.1:1", WebsocketUrl: "ws://relay.test/"}
-			require.ErrorIs(t, tested.dialEndpoint(t.Context(), endpoint), expected)
-			time.Sleep(time.Second) // The monitor's goroutine must end.
-		})
-	}
 }
 
 func TestSlowReportOfAMissingRouteCountsAsOne(t *testing.T) {

@@ -51,7 +51,7 @@ func (c *RouteChecker) Run(ctx context.Context) {
 	defer a.closeConnections()
 	if a.waitUntilAuditable(ctx) {
 		serveRouteChecks(ctx, c.requests, a.epochLength,
-			func(relay protocol.RelayID) error { return a.attemptHandshake(ctx, relay, false) },
+			func(relay protocol.RelayID) error { return a.attemptHandshake(ctx, relay) },
 			func(relay protocol.RelayID) {
 				a.submitTransaction(ctx, audit.NewMissingRouteAccusation(relay, routeAttemptCount))
 			})

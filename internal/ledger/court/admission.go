@@ -53,6 +53,8 @@ type panelRequest struct {
 	class   apiv1.AdmissionClass
 	// seatMessages is the seat budget that the panel gets when the bucket is not short.
 	seatMessages uint64
+	// isCounting is true, under rules 4, for a jury that follows a hint.
+	isCounting bool
 	// pendingCaseCount is the number of other cases that will soon need a jury from the same bucket.
 	pendingCaseCount uint64
 }

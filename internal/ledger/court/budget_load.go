@@ -68,7 +68,7 @@ func (c *rules2) getBudgetedDeliveries() uint64 {
 
 // GetAuditorBudget returns NetworkStatus.unbudgeted_deliveries_per_epoch and unused_panel_messages. Both are 0 under rules 1.
 func (c *Court) GetAuditorBudget() (unbudgetedDeliveries, unusedMessages uint64) {
-	if current, isRules2 := c.policy.(*rules2); isRules2 {
+	if current := c.getRules2(); current != nil {
 		return c.ledger.GetDeliveriesPerEpoch() - current.getBudgetedDeliveries(), current.budget.UnusedMessages
 	}
 	return 0, 0

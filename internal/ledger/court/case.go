@@ -84,7 +84,7 @@ func hasLivePanel(record *apiv1.Case) bool {
 }
 
 func isJury(panel *apiv1.Panel) bool {
-	return panel.GetKind() == apiv1.PanelKind_PANEL_KIND_FIRST_JURY || panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SECOND_JURY
+	return panel.GetKind() >= apiv1.PanelKind_PANEL_KIND_FIRST_JURY
 }
 
 func compareCaseIDs(first, second *apiv1.Case) int { return cmp.Compare(first.Id, second.Id) }

@@ -25,7 +25,7 @@ func IsSupported(openCase *apiv1.Case) bool {
 // RequiresService reports whether a leaving relay must stay for an open case: a jury's majority has found it down, or
 // has voted to eject it. Flags and screenings do not count, because colluders can obtain those against any relay.
 func RequiresService(openCase *apiv1.Case) bool {
-	return isDowntime(openCase.GetPreviousVerdict()) && (openCase.IsConfirmed || openCase.NeedsConnectionTest) ||
+	return isDowntime(openCase.GetPreviousVerdict()) && (openCase.IsConfirmed || openCase.NeedsConnectionTest) || openCase.GetFollowUpAtMs() != 0 ||
 		max(openCase.GetNextPanelKind(), GetCurrentPanel(openCase).GetKind()) == apiv1.PanelKind_PANEL_KIND_SECOND_JURY
 }
 
@@ -140,7 +140,7 @@ func (c *rules2) continueCase(closed *apiv1.Case, isConfirmed bool) {
 	for _, evidence := range closed.SentinelEvidence {
 		// Jurors acquit after rules.GetDowntimeWatch without a failure, so they may have voted before a late accusation.
 		isAnswered := isDowntime(closed.Verdict) || hasSampled(panel) && evidence.FiledAtMs <= (panel.DrawnAtMs+closed.ClosedAtMs)/2
-		if isConclusive(evidence) && !evidence.EqualVT(panel.GetRecord()) || evidence.Record.HasPathFaults && !isAnswered {
+		if isConclusive(evidence) && !evidence.EqualVT(panel.GetRecord()) && !isConfirmedRecord(closed, evidence) || evidence.Record.HasPathFaults && !isAnswered {
 			unheard = append(unheard, evidence.CloneVT())
 		}
 	}

@@ -5,8 +5,8 @@
 // A case waits in the queue, is screened by a small panel unless it has a sentinel's record, and is then decided by a
 // jury. Only a jury's recorded majority ejects. After each call, the embedding state applies TakeEffects.
 //
-// The decisions that differ between rules versions are behind the policy interface. The files named rules1 are frozen,
-// because old histories replay through them.
+// The decisions that differ between rules versions are behind the policy interface. The files named rules4 hold the
+// current ones. The decisions of rules 1 to 3 are frozen, because old histories replay through them.
 package court
 
 import (

@@ -21,8 +21,11 @@ func (c *Court) ListDownRelays() (relayIDs []protocol.RelayID) {
 		return evidence.Record.Charge == apiv1.Charge_CHARGE_UNAVAILABLE && (c.rulesVersion < 3 || evidence.Record.Samples.GetDowntime() != nil)
 	}
 	for _, active := range c.activeCases {
+		if active.SamplingHint.GetIsSilent() {
+			continue
+		}
 		isRecent := c.now.Sub(protocol.Timestamp(active.OpenedAtMs)) <= c.epochLength
-		if isRecent && isDowntime(active.PreviousVerdict) || slices.ContainsFunc(active.SentinelEvidence, chargesDowntime) {
+		if isRecent && isDowntime(active.PreviousVerdict) || active.FollowUpAtMs != 0 || slices.ContainsFunc(active.SentinelEvidence, chargesDowntime) {
 			relayIDs = append(relayIDs, protocol.RelayID(active.AccusedId))
 		}
 	}
@@ -51,10 +54,10 @@ func (c *rules2) checkDowntime(claimsDowntime, isPeriodRequired bool, period *ap
 	return nil
 }
 
-// AcceptsDowntimeCharges is false for rules.UpgradeEpochs after an upgrade to rules 2.
+// AcceptsDowntimeCharges is false for rules.UpgradeEpochs after an upgrade to rules 2 or 4.
 func (c *Court) AcceptsDowntimeCharges() bool {
-	current, isRules2 := c.policy.(*rules2)
-	return !isRules2 || c.sealedRound >= current.upgradeEndRound
+	current := c.getRules2()
+	return current == nil || c.sealedRound >= current.upgradeEndRound
 }
 
 // assessVote decides for each seat whether its own finding ejects, so that an ejection for downtime needs the same

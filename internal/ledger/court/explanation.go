@@ -18,6 +18,9 @@ func ExplainCase(record *apiv1.Case) string {
 	case apiv1.Verdict_VERDICT_UNPAID:
 		return "A majority of seats found downtime. The relay loses the pay for that time, and keeps its streams and its stake."
 	case apiv1.Verdict_VERDICT_SUSPENDED:
+		if record.RulesVersion >= 4 {
+			return "Two juries had no route to the relay, or could not resolve its host name. It is off its streams for three epochs, and keeps its stake."
+		}
 		return "A majority of seats found the relay unavailable. It is unpaid until it returns, and keeps its stake."
 	case apiv1.Verdict_VERDICT_EJECTED:
 		if tally := CountVotes(panel); tally.ChronicallyUnavailable > tally.Guilty {
@@ -29,6 +32,9 @@ func ExplainCase(record *apiv1.Case) string {
 	}
 	if hasLivePanel(record) {
 		return "The case is open, and a panel is examining the relay."
+	}
+	if record.NextPanelKind == followUpJury {
+		return "A jury confirmed a loss, which one outage would explain. The case waits for a follow-up jury, an epoch after that loss."
 	}
 	return "The case is open, and waits for a panel."
 }

@@ -40,6 +40,9 @@ func (c *Court) preventsLapse(request panelRequest) bool {
 
 // getRouteFinding returns nil for any other verdict, and before rules 3.
 func (c *Court) getRouteFinding(closed *apiv1.Case) *RouteFinding {
+	if c.rulesVersion >= 4 && closed.Verdict == apiv1.Verdict_VERDICT_SUSPENDED {
+		return &RouteFinding{IsRepeated: true, HasConfirmedDropping: HasConfirmedDropping(closed)}
+	}
 	if c.rulesVersion < 3 || !isDowntime(closed.Verdict) || countSeats(GetCurrentPanel(closed), reportsMissingRoute) < c.getMajority() {
 		return nil
 	}

@@ -177,6 +177,9 @@ func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error
 			ballot.PanelIndex, openCase.Id, len(openCase.Panels), openCase.Status)
 	}
 	panel := GetCurrentPanel(openCase)
+	if ballot.AnnouncesRestart {
+		return c.recordRestart(openCase, jurorID)
+	}
 	seatCount := CountSeats(panel, jurorID)
 	if seatCount == 0 {
 		return transaction.Reject(transaction.Unauthorized, "relay %d has no seat on panel %d of case %d", jurorID, ballot.PanelIndex, openCase.Id)
@@ -207,6 +210,9 @@ func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error
 }
 
 func checkBallot(ballot *apiv1.CastVote) error {
+	if ballot.GetAnnouncesRestart() && ballot.Finding == apiv1.Finding_FINDING_UNSPECIFIED {
+		return nil
+	}
 	if finding := ballot.GetFinding(); finding < apiv1.Finding_FINDING_INNOCENT || finding > apiv1.Finding_FINDING_ABSTAIN {
 		return transaction.Reject(transaction.Malformed, "finding is %v, expected one of FINDING_INNOCENT to FINDING_ABSTAIN", finding)
 	}

@@ -19,7 +19,9 @@ type policy interface {
 
 	// assessVote rejects or completes a vote that is about to be recorded.
 	assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error
-	// evaluateDowntime handles a jury in which no majority has voted to eject or to acquit.
+	// evaluateJury follows each vote and the deadline. Before rules 4 it calls evaluateDowntime for a jury in which no
+	// majority has voted to eject or to acquit.
+	evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally)
 	evaluateDowntime(openCase *apiv1.Case, tally Tally)
 	// concludeCase applies the verdict of a panel that ejects nobody.
 	concludeCase(openCase *apiv1.Case, verdict apiv1.Verdict)

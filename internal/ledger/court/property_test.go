@@ -27,8 +27,8 @@ func drawOperation(t *rapid.T) func(*fixture) {
 		for _, record := range f.ListCases() {
 			for jurorID := min(firstID, secondID); jurorID <= max(firstID, secondID)+4; jurorID++ {
 				ballot := newBallot(record, finding, count > 10)
-				if record.RulesVersion == 2 && finding == unavailable {
-					ballot.Samples.Downtime, ballot.IsUnreachable = f.getRecentOutage(time.Duration(count)*3*time.Second), count%2 == 0
+				if record.RulesVersion >= 2 && finding == unavailable {
+					ballot.Samples.Downtime, ballot.IsUnreachable = f.getRecentOutage(time.Duration(count)*3*time.Second), count%2 == 0 && record.RulesVersion < 4
 				}
 				_ = f.CastVote(jurorID, ballot)
 			}
@@ -48,7 +48,12 @@ func drawOperation(t *rapid.T) func(*fixture) {
 		},
 		func(f *fixture) { f.sealRound(); f.SetMembership(newMembership(uint64(f.round), activeRelayCount)) },
 		func(f *fixture) {
-			_, _ = f.SubmitSentinelRecord(protocol.SponsorID(count), newSentinelRecord(secondID))
+			record := newSentinelRecord(secondID)
+			if f.rulesVersion >= 4 && count%4 > 0 {
+				record.Charge, record.HasPathFaults, record.FundedMessages = apiv1.Charge_CHARGE_UNAVAILABLE, count%4 > 1, uint32(count%3*count*1000)
+				record.Samples.Downtime = f.getRecentOutage(time.Duration(count) * time.Second)
+			}
+			_, _ = f.SubmitSentinelRecord(protocol.SponsorID(count), record)
 		},
 	}).Draw(t, "operation")
 }
@@ -74,7 +79,7 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 			return true
 		}
 	}
-	return countSeats(last) >= 14
+	return countSeats(last) >= 14 || countSeats(last) >= 13 && len(closed.PriorDowntime) > 0
 }
 
 func countFlags(cases []*apiv1.Case) (flagCount int) {
@@ -94,7 +99,7 @@ func TestMajorityCheckerRejectsABareMajority(t *testing.T) {
 func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		original, restored := newFixture(t), newFixture(t)
-		deliveries := rapid.SampledFrom([]uint64{300_000, 3_000_000, 100_000_000}).Draw(t, "deliveries")
+		deliveries := rapid.SampledFrom([]uint64{0, 300_000, 3_000_000, 100_000_000}).Draw(t, "deliveries")
 		for _, f := range []*fixture{original, restored} {
 			f.deliveries = deliveries
 			f.SetMembership(newMembership(2, activeRelayCount))
@@ -102,10 +107,17 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 		}
 		hasEvidence := false
 		activationStep := rapid.SampledFrom([]int{0, 0, 30, -1}).Draw(t, "activation step")
+		rules4Delay := rapid.SampledFrom([]int{0, 0, 15, 60}).Draw(t, "steps before rules 4")
 		for step := range 60 {
 			for _, f := range []*fixture{original, restored} {
 				if step == activationStep {
 					f.ActivateRules2(false)
+					f.applyEffects()
+				}
+				if step == activationStep+rules4Delay && activationStep >= 0 {
+					f.ActivateRules3()
+					f.ActivateRules4(false)
+					f.rulesVersion = 4
 					f.applyEffects()
 				}
 			}

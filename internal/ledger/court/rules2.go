@@ -39,6 +39,17 @@ func (c *Court) ActivateRules2(isUpgrade bool) {
 	}
 }
 
+// getRules2 returns the budget and the checks that rules 2 and later share, or nil under rules 1.
+func (c *Court) getRules2() *rules2 {
+	switch current := c.policy.(type) {
+	case *rules2:
+		return current
+	case *rules4:
+		return current.rules2
+	}
+	return nil
+}
+
 // InterruptCase notes that a relay has become absent or has left its streams. Call it under rules 2 only. It has no
 // Effects, so it may be called while others are being applied.
 func (c *Court) InterruptCase(accusedID protocol.RelayID) {
@@ -104,7 +115,7 @@ func isConclusive(evidence *apiv1.SentinelEvidence) bool {
 // selectRecord returns the conclusive record that the case's next jury hears, or nil. One of dropping goes first.
 func selectRecord(openCase *apiv1.Case) (selected *apiv1.SentinelEvidence) {
 	for _, evidence := range openCase.SentinelEvidence {
-		if isConclusive(evidence) && (selected == nil || evidence.Record.Charge < selected.Record.Charge) {
+		if isConclusive(evidence) && !isConfirmedRecord(openCase, evidence) && (selected == nil || evidence.Record.Charge < selected.Record.Charge) {
 			selected = evidence
 		}
 	}

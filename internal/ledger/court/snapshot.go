@@ -53,7 +53,9 @@ func Restore(parameters *apiv1.Parameters, ledger Ledger, snapshot *apiv1.CourtS
 			return nil, fmt.Errorf("court snapshot: case %d: %w", openCase.Id, err)
 		}
 	}
-	if snapshot.GetPanelBudget() != nil {
+	if c.rulesVersion >= 4 {
+		c.policy = &rules4{&rules2{Court: c}}
+	} else if snapshot.GetPanelBudget() != nil {
 		c.policy = &rules2{Court: c}
 	}
 	if err := c.policy.restoreState(snapshot); err != nil {

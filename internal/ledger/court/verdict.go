@@ -18,7 +18,7 @@ func (c *Court) evaluatePanel(openCase *apiv1.Case, isOverdue bool) {
 		tally.Abstaining, tally.Pending = tally.Abstaining+tally.Pending, 0
 	}
 	if isJury(panel) {
-		c.evaluateJury(openCase, panel, tally)
+		c.policy.evaluateJury(openCase, panel, tally)
 	} else {
 		c.evaluateScreening(openCase, tally)
 	}
@@ -52,6 +52,7 @@ func hasGainedBacking(openCase *apiv1.Case) bool {
 	return openCase.RedrawCount == 0 && laterBacking > getBacking(openCase)/2
 }
 
+// evaluateJury belongs to rules 1 to 3.
 func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) {
 	openCase.SharedOutage = openCase.SharedOutage || c.overlapsSharedOutage(openCase)
 	// Colluders that vote first are over half of a bare majority too often, so this waits for more seats.

@@ -67,6 +67,20 @@ func launchCourtNetwork(t *testing.T) *courtNetwork {
 	return n
 }
 
+// launchLegacyCourtNetwork is for the connection juries, suspensions and successor cases that rules 4 do not have.
+func launchLegacyCourtNetwork(t *testing.T) *courtNetwork {
+	n := newCourtNetwork(t, lastLegacyVersion)
+	t.Cleanup(func() { require.NoError(t, n.CheckInvariants()) })
+	return n
+}
+
+func requireLegacyCourtFixedByRules3(t *testing.T, isCorrect func(t *testing.T, n *courtNetwork) bool) {
+	requireFixedByLegacyRules3(t, func(t *testing.T, network *statetest.Network) bool {
+		t.Cleanup(func() { require.NoError(t, network.CheckInvariants()) })
+		return isCorrect(t, populateCourtNetwork(t, network))
+	})
+}
+
 // requireCourtFixedByRules3 runs one scenario under each version from 2 on, and requires the fault under rules 2 only.
 func requireCourtFixedByRules3(t *testing.T, isCorrect func(t *testing.T, n *courtNetwork) bool) {
 	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
@@ -210,14 +224,16 @@ func (n *courtNetwork) auditAccused(voted *apiv1.Case) *apiv1.CastVote {
 		observed.EndedAtMs, observed.DownMs = nowMs, min(nowMs-observed.StartedAtMs, observed.DownMs+roundMs*fault.downPercent/100)
 	}
 	isConnecting := panel.Task == apiv1.PanelTask_PANEL_TASK_CONNECT
-	isFollowing := isFaulty && fault.downPercent == 100 && len(panel.Seats) == court.JurySize && (isConnecting || len(voted.PriorDowntime) > 0) &&
+	isFollowing := isFaulty && fault.downPercent == 100 && voted.RulesVersion < 4 && len(panel.Seats) == court.JurySize && (isConnecting || len(voted.PriorDowntime) > 0) &&
 		observed.GetDownMs() < rules.GetDowntimeWatch(epochLength).Milliseconds()
 	switch {
 	case observed.GetDownMs() >= epochLength.Milliseconds()*3/100 && !isFollowing:
 		if ballot.Samples.Downtime, ballot.IsUnreachable = observed, isFaulty && fault.isUnreachable; fault.isUnreachable || !isFaulty {
 			ballot.ControlCount, ballot.UnreachableControlCount = rules.ControlRelayCount, n.unreachableControlCount
 		}
-		if fault.lacksRoute {
+		if voted.RulesVersion >= 4 {
+			ballot.IsUnreachable, observed.LacksRoute = false, fault.lacksRoute
+		} else if fault.lacksRoute {
 			court.MarkMissingRoute(ballot)
 			ballot.Samples.MessageCount = court.JurySize * panel.SeatMessageBudget
 		}

@@ -52,7 +52,7 @@ func TestHonestRelayLosesNothingToAnyAccusation(t *testing.T) {
 				ballot := newBallot(voted, findingGuilty)
 				if rapid.Bool().Draw(t, "claims downtime") {
 					nowMs := int64(n.GetTime())
-					ballot.Finding, ballot.IsUnreachable = apiv1.Finding_FINDING_UNAVAILABLE, true
+					ballot.Finding, ballot.IsUnreachable = apiv1.Finding_FINDING_UNAVAILABLE, voted.RulesVersion < 4
 					ballot.Samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: 1, EndedAtMs: nowMs, DownMs: nowMs - 1}
 				}
 				n.castSeats(voted, court.JurySize/2, ballot)
@@ -64,7 +64,8 @@ func TestHonestRelayLosesNothingToAnyAccusation(t *testing.T) {
 				}
 			}
 			accused := n.getAccused()
-			require.NotContains(t, []apiv1.RelayStatus{relayEjected, apiv1.RelayStatus_RELAY_STATUS_SUSPENDED}, accused.Status)
+			require.NotEqual(t, relayEjected, accused.Status)
+			require.False(t, accused.Status == relaySuspended && (n.GetRulesVersion() < 4 || !accused.Absent), "only a long absence may suspend it")
 			require.Zero(t, accused.Penalties.GetDeductedPay())
 			require.NoError(t, n.CheckInvariants())
 		}

@@ -97,6 +97,12 @@ func (s *State) activateCourtRules3() {
 	}
 }
 
+// activateCourtRules4 runs when rules 4 have been selected.
+func (s *State) activateCourtRules4() {
+	s.court.ActivateRules4(s.header.Epoch > 0)
+	s.applyCourtEffects()
+}
+
 // isSharedOutage stays true for a quarter epoch after the absent stake falls, which covers a flapping partition.
 func (s *State) isSharedOutage() bool {
 	lastRound := s.header.LastOutageRound

@@ -25,7 +25,7 @@ func (n *courtNetwork) closeStream() {
 }
 
 func TestNoticeEndsWhenNoStreamIsLeft(t *testing.T) {
-	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
 		outageKinds["stalled"](n)
 		n.reportPathFaults(n.accusedID)
 		n.leaveNetwork()
@@ -91,7 +91,7 @@ func TestMaintenanceDelaysNoUncontestedPay(t *testing.T) {
 func TestMaintenanceLiftsNoSuspension(t *testing.T) {
 	for _, length := range []time.Duration{0, time.Minute} {
 		t.Run(length.String(), func(t *testing.T) {
-			requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+			requireLegacyCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 				outageKinds["refusing"](n)
 				n.reportPathFaults(n.accusedID)
 				n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_SUSPENDED)
@@ -112,7 +112,7 @@ func TestMaintenanceLiftsNoSuspension(t *testing.T) {
 }
 
 func TestSuccessorCaseKeepsTheHeldPay(t *testing.T) {
-	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 		n.AdvanceTime(5*epochLength - 10*time.Second)
 		n.reportPathFaults(n.accusedID)
 		n.AdvanceEpochs(1)
@@ -173,7 +173,7 @@ func TestRestrictedSentinelLeavesThePanelsTheirBudget(t *testing.T) {
 }
 
 func TestPeriodLongerThanTheWindowIsNotExcused(t *testing.T) {
-	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 		n.AdvanceEpochs(4)
 		lengthMs, nowMs := (3*epochLength + time.Second).Milliseconds(), int64(n.GetTime())
 		require.Zero(t, n.submitRecord(n.accusedID, &apiv1.DowntimePeriod{StartedAtMs: nowMs - lengthMs, EndedAtMs: nowMs, DownMs: lengthMs}).RejectionCode)
@@ -269,7 +269,7 @@ func TestRestartLiftsNoSuspension(t *testing.T) {
 	for _, usesMaintenance := range []bool{false, true} {
 		for _, length := range []time.Duration{time.Minute, 3 * epochLength / 2} {
 			t.Run(fmt.Sprint(length, ", maintenance ", usesMaintenance), func(t *testing.T) {
-				n := launchCourtNetwork(t)
+				n := launchLegacyCourtNetwork(t)
 				outageKinds["refusing"](n)
 				n.reportPathFaults(n.accusedID)
 				n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_SUSPENDED)
@@ -332,7 +332,7 @@ func (n *courtNetwork) runSlowJury(afterVotes func()) {
 }
 
 func TestVotesCastDuringAnAbsenceSuspendNoReturnedRelay(t *testing.T) {
-	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
 		n.Silent[n.accusedID] = true
 		n.runSlowJury(func() { clear(n.Silent) })
 		return n.getAccused().Status == relayActive
@@ -340,7 +340,7 @@ func TestVotesCastDuringAnAbsenceSuspendNoReturnedRelay(t *testing.T) {
 }
 
 func TestVotesCastAfterAnAbsenceSuspend(t *testing.T) {
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	n.Silent[n.accusedID] = true
 	n.AdvanceTime(40 * time.Second)
 	require.True(t, n.getAccused().Absent)

@@ -42,13 +42,17 @@ func (s courtRules2) startAbsence(r *relay) {
 func (courtRules2) endAbsence(r *relay) { r.AbsenceLimitRound = 0 }
 
 // reviewAbsences asks a jury to reach each relay that is absent for longer than a restart, and again every epoch. The
-// absence itself proves nothing, because the relay may be cut off from the ledger alone.
+// absence itself proves nothing, because the relay may be cut off from the ledger alone. Under rules 4 it opens no case.
 func (s courtRules2) reviewAbsences() {
 	if s.header.Epoch == 0 {
 		return
 	}
 	s.recordSharedOutage()
 	s.removeDormantMembers()
+	if s.rules.version >= 4 {
+		s.suspendSubstitutedRelays()
+		return
+	}
 	if s.isSharedOutage() || !s.court.AcceptsDowntimeCharges() {
 		return
 	}
@@ -117,6 +121,9 @@ func (s *State) exceedsColludingStake(relays []*relay) bool {
 	var stake uint64
 	for _, r := range relays {
 		stake += r.Record.Stake
+	}
+	if s.rules.version >= 4 && len(relays) < rules.MinSharedOutageRelays {
+		return false
 	}
 	return len(relays) > 1 && stake > uint64(protocol.Amount(s.totals.memberStake).Scale(rules.ColludingStakePercent, 100))
 }

@@ -43,7 +43,7 @@ func TestExcusedOutagesCostOnlyTheirOwnTime(t *testing.T) {
 	const restart = 30 * time.Second
 	for name, startOutage := range outageKinds {
 		t.Run(name, func(t *testing.T) {
-			n := launchCourtNetwork(t)
+			n := launchLegacyCourtNetwork(t)
 			for range 3 {
 				n.runOutage(startOutage, epochLength)
 				n.runAudits(epochLength)
@@ -97,7 +97,7 @@ func TestPartialDowntimeIsUnpaidAndThenEjects(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := launchCourtNetwork(t)
+			n := launchLegacyCourtNetwork(t)
 			for range 3 * epochLength / interval {
 				n.runAudits(interval)
 				accuse(n)
@@ -126,7 +126,7 @@ func TestRepeatedRecordTakesItsPayOnce(t *testing.T) {
 
 func TestCutFromTheLedgerOrTheSponsorNeverEjects(t *testing.T) {
 	for _, isCutFromLedger := range []bool{true, false} {
-		n := launchCourtNetwork(t)
+		n := launchLegacyCourtNetwork(t)
 		for range 10 {
 			if n.Silent[n.accusedID] = isCutFromLedger; !isCutFromLedger {
 				require.Zero(t, n.reportPathFaults(n.accusedID).RejectionCode)
@@ -144,7 +144,7 @@ func TestCutFromTheLedgerOrTheSponsorNeverEjects(t *testing.T) {
 }
 
 func TestDeadRelayIsSuspendedInANetworkWithoutTraffic(t *testing.T) {
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	n.stopProcess(n.accusedID)
 	for n.GetEpoch() <= 3 {
 		n.Submit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{0}})
@@ -169,7 +169,7 @@ func TestSharedOutageEjectsNobody(t *testing.T) {
 	} {
 		for _, length := range []time.Duration{6 * epochLength, epochLength / 2} {
 			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) {
-				n := launchCourtNetwork(t)
+				n := launchLegacyCourtNetwork(t)
 				affectedIDs := n.GetStream(1).RelayIds[:affectedCount]
 				for n.GetEpoch() <= 6 {
 					for _, relayID := range affectedIDs {
@@ -188,7 +188,7 @@ func TestSharedOutageEjectsNobody(t *testing.T) {
 }
 
 func TestLongAbsentStakeExcusesOnlyItself(t *testing.T) {
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	absentIDs := n.GetStream(1).RelayIds[2 : 2+courtRelayCount/5]
 	for _, relayID := range absentIDs {
 		n.stopProcess(protocol.RelayID(relayID))
@@ -224,7 +224,7 @@ func TestSettlementPrecedesItsDeductions(t *testing.T) {
 
 func TestVerdictDoesNotDeductTheUnpaidWaitForAKeepalive(t *testing.T) {
 	for _, length := range []time.Duration{epochLength / 4, epochLength * 3 / 4} {
-		n := launchCourtNetwork(t)
+		n := launchLegacyCourtNetwork(t)
 		n.AdvanceTime(epochLength / 2)
 		startMs := int64(n.GetTime())
 		n.Silent[n.accusedID] = true
@@ -243,7 +243,7 @@ func TestVerdictDoesNotDeductTheUnpaidWaitForAKeepalive(t *testing.T) {
 }
 
 func TestVerdictSuspendsNoRelayThatReturnedDuringTheVote(t *testing.T) {
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	n.stopProcess(n.accusedID)
 	var ballot *apiv1.CastVote
 	for ballot == nil {
@@ -262,7 +262,7 @@ func TestVerdictSuspendsNoRelayThatReturnedDuringTheVote(t *testing.T) {
 
 func TestEachCaseOfAnEpochHasItsOwnDeduction(t *testing.T) {
 	const interval = epochLength / 3
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	for range 2 {
 		n.runAudits(interval)
 		n.submitRecord(n.accusedID, &apiv1.DowntimePeriod{

@@ -69,15 +69,16 @@ func TestEjectedDropperEndsWithLessThanAtItsFirstDrop(t *testing.T) {
 		},
 		"hidden loss": func(t *testing.T, n *statetest.Network) { convictOnRecord(t, n, dropperID) },
 		"late": func(t *testing.T, n *statetest.Network) {
-			record, nowMs, downMs := newSentinelRecord(dropperID), int64(n.GetTime()), 2*n.GetParameters().EpochMs
-			record.Charge = apiv1.Charge_CHARGE_UNAVAILABLE
-			record.Samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: nowMs - downMs, EndedAtMs: nowMs, DownMs: downMs}
-			n.MustSubmit(service, record)
-			decideCaseWith(t, n, dropperID, func(voted *apiv1.Case) *apiv1.CastVote {
+			jurors := &courtNetwork{Network: n, t: t}
+			for _, age := range []time.Duration{epochLength * 15 / 100, 0} {
+				endMs := int64(n.GetTime().Add(-age))
+				jurors.submitRecord(dropperID, &apiv1.DowntimePeriod{StartedAtMs: endMs - 1000, EndedAtMs: endMs, DownMs: 1000})
+				n.AdvanceTime(2 * time.Second)
+				voted := n.GetCase(protocol.CaseID(n.GetRelay(dropperID).OpenCaseId))
 				ballot := newBallot(voted, apiv1.Finding_FINDING_UNAVAILABLE)
-				ballot.Samples.Downtime = record.Samples.Downtime
-				return ballot
-			})
+				ballot.Samples.Downtime = court.GetCurrentPanel(voted).Record.Record.Samples.Downtime
+				jurors.castSeats(voted, court.JurySize, ballot)
+			}
 		},
 		"leaves": func(t *testing.T, n *statetest.Network) {
 			n.MustSubmit(dropperOwner, &apiv1.LeaveRelay{RelayId: dropperID})

@@ -24,7 +24,8 @@ func (s *State) isAbsentFor(r *relay, durationMs int64) bool {
 // isDormant reports whether no jury needs to try the relay: it gets no streams or pay, and its downtime is exempt.
 func (s *State) isDormant(r *relay) bool {
 	status := r.Record.Status
-	return s.rules.exemptsLongAbsences && (status == statusSuspended || status == statusUnbonding) && s.isAbsentFor(r, s.getCountedAbsenceMs())
+	isOffStreams := status == statusSuspended || status == statusUnbonding || status == statusActive && s.rules.version >= 4
+	return s.rules.exemptsLongAbsences && isOffStreams && s.isAbsentFor(r, s.getCountedAbsenceMs())
 }
 
 // getOpenExemptPeriod returns the exempt part of the relay's present silence, or nil.
@@ -54,6 +55,16 @@ func (s *State) closeExemptPeriod(r *relay) {
 	// A jury can report downtime up to a window after it, and its record lasts for another.
 	stored, oldestMs := r.EnsureCourtState(), s.header.TimeMs-2*court.GetDowntimeWindow(s.rules.version, epochLength).Milliseconds()
 	stored.ExemptPeriods = append(slices.DeleteFunc(stored.ExemptPeriods, func(period *apiv1.DowntimePeriod) bool { return period.EndedAtMs < oldestMs }), closed)
+}
+
+// suspendSubstitutedRelays replaces, under rules 4, the juries that tried to reach an absent relay. It takes no stream
+// from one that may be cut off from the ledger alone, and the next keepalive ends the suspension.
+func (s *State) suspendSubstitutedRelays() {
+	for _, relayID := range s.absentRelays.getSorted() {
+		if r := lookUp(s.relays, relayID); r.Record.Status == statusActive && len(r.assignments) == 0 && s.isDormant(r) && !r.AwaitsFirstKeepalive {
+			s.mutateRelay(r, func() { r.Record.Status = statusSuspended })
+		}
+	}
 }
 
 // removeDormantMembers takes relays that stay dormant out of the jury pool until they return, or their seats, which never

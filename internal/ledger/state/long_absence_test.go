@@ -19,7 +19,7 @@ func (n *courtNetwork) isInJuryPool(relayID protocol.RelayID) bool {
 func TestOneAbsenceCostsOnlyItsPay(t *testing.T) {
 	for _, length := range []time.Duration{epochLength * 7 / 4, 3 * epochLength, 10 * epochLength} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
-			requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+			requireLegacyCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 				n.AdvanceEpochs(1)
 				n.runOutage(outageKinds["stopped"], length)
 				if n.getAccused().Status == relayEjected {
@@ -65,7 +65,7 @@ func TestLongAbsenceSheltersNoOtherFault(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := launchCourtNetwork(t)
+			n := launchLegacyCourtNetwork(t)
 			n.runOutage(outageKinds["stopped"], 3*epochLength/2)
 			n.requireStatus(relaySuspended)
 			continueFault(n)
@@ -75,7 +75,7 @@ func TestLongAbsenceSheltersNoOtherFault(t *testing.T) {
 }
 
 func TestDeadRelayIsNoControlRelay(t *testing.T) {
-	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
 		n.stopProcess(n.accusedID)
 		n.AdvanceEpochs(4) // No jury votes, so it stays in the pool.
 		return slices.Contains(n.GetMembership().LongAbsentRelayIds, uint32(n.accusedID))

@@ -30,7 +30,7 @@ func TestUnroutableRelayCanLeave(t *testing.T) {
 }
 
 func TestMissingRouteEndsNoNoticeOfAConfirmedDropper(t *testing.T) {
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	n.startJury()
 	n.leaveNetwork()
 	n.startFault(n.accusedID, missingRoute)
@@ -43,7 +43,7 @@ func TestMissingRouteEndsNoNoticeOfAConfirmedDropper(t *testing.T) {
 }
 
 func TestRepeatedSuspensionForAMissingRouteWaitsForTheJury(t *testing.T) {
-	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 		// Without traffic each jury waits for its budget.
 		n.hasNoTraffic = true
 		n.reportTraffic()
@@ -68,18 +68,18 @@ func TestRepeatedSuspensionForAMissingRouteWaitsForTheJury(t *testing.T) {
 }
 
 func TestOnlyTheSuccessorOfAMissingRouteFollowsOne(t *testing.T) {
-	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
 		n.suspendForMissingRoute()
 		return n.getOpenCase().FollowsMissingRoute
 	})
-	n := launchCourtNetwork(t)
+	n := launchLegacyCourtNetwork(t)
 	n.runSlowJury(func() {})
 	require.False(t, n.getOpenCase().FollowsMissingRoute)
 }
 
 func TestFirstSuspensionForAMissingRouteLapsesOnlyAfterARepair(t *testing.T) {
 	for _, isRepaired := range []bool{false, true} {
-		n := launchCourtNetwork(t)
+		n := launchLegacyCourtNetwork(t)
 		// Without traffic each jury takes half of the bucket, and the first is on another relay.
 		n.hasNoTraffic = true
 		n.reportTraffic()

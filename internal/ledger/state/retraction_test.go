@@ -12,7 +12,7 @@ import (
 )
 
 func TestRetractedVotesSuspendNoHealedRelay(t *testing.T) {
-	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
 		ballot := n.castUnreachableSeats()
 		ballot.IsUnreachable = false
 		altered := ballot.CloneVT()

@@ -266,4 +266,5 @@ func (s *State) activateRules3() {
 // activateRules4 converts a state of rules 3.
 func (s *State) activateRules4() {
 	s.activateEvidence()
+	s.activateCourtRules4()
 }

@@ -36,9 +36,9 @@ func writeDetails(output io.Writer, name string, result *world.Result) {
 		droppers, delays := rows[label], listDelays(rows[label])
 		slowest := droppers[slices.Index(delays, slices.Max(delays))]
 		costs := mapDroppers(droppers, func(dropper *world.DropperResult) float64 { return float64(dropper.SampleMessages) })
-		fmt.Fprintf(output, "%s: %d droppers, median %.0f s, mean cost %.0f; slowest: relay %d, %.0f s, cost %d, %.1f deliveries/s, loss %.1f%%, pay %.0f kept, %.0f earned, %.0f assigned\n  %s\n",
+		fmt.Fprintf(output, "%s: %d droppers, median %.0f s, mean cost %.0f; slowest: relay %d, %.0f s, cost %d (search %d, panels %d), %.1f deliveries/s, loss %.1f%%, pay %.0f kept, %.0f earned, %.0f assigned\n  %s\n",
 			label, len(droppers), estimateQuantile(delays, 0.5).Value, sumValues(costs)/float64(len(costs)), slowest.RelayID, slices.Max(delays),
-			slowest.SampleMessages, slowest.OwedPerS, 100*slowest.MaxLoss, slowest.KeptPay, slowest.EarnedPay, slowest.AssignedPay,
+			slowest.SampleMessages, slowest.SearchMessages, slowest.JuryMessages, slowest.OwedPerS, 100*slowest.MaxLoss, slowest.KeptPay, slowest.EarnedPay, slowest.AssignedPay,
 			cmp.Or(strings.Join(slowest.History[:min(len(slowest.History), maxHistoryLines)], "; "), "no accusation"))
 	}
 }

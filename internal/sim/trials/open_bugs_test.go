@@ -212,6 +212,7 @@ func TestOpenBugs(t *testing.T) {
 			config.Scenario.Droppers[0].PeriodS = 900
 		}, checkEjections, "not ejected within three epochs"},
 		{"colluders-fake-shared-outage", func(config *world.Config) {
+			config.Seed = 2 // It shows with six of eight seeds.
 			addUnreachableRelay(config)
 			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
 		}, checkEjections, "not ejected within three epochs"},

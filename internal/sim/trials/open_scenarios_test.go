@@ -25,8 +25,8 @@ func loadShippedScenario(t *testing.T, name string) *scenario.Scenario {
 }
 
 // checkScenarioDroppers runs a shipped scenario in virtual time, without the faults that only real processes have. It
-// returns the first dropper that lost a tenth of its deliveries and misses its outcome.
-func checkScenarioDroppers(t *testing.T, run *scenario.Scenario) error {
+// returns an error once more than allowedMissCount droppers have lost a tenth of their deliveries and missed their outcome.
+func checkScenarioDroppers(t *testing.T, run *scenario.Scenario, allowedMissCount int) error {
 	run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventRateChange })
 	traffic, window := world.NewTraffic(run), adversary.PromiseEpochCount*run.Run.EpochS.Duration()
 	for seed := range uint64(maxScenarioSeeds) {
@@ -35,7 +35,9 @@ func checkScenarioDroppers(t *testing.T, run *scenario.Scenario) error {
 		for _, dropper := range result.Droppers {
 			isDue := dropper.FirstDropAt+window <= run.Run.DurationS.Duration()
 			if isDue && dropper.MaxLoss >= adversary.MinDropperLoss && !hasRequiredOutcome(dropper, window) {
-				return fmt.Errorf("with seed %d, dropper %q missed its outcome", seed, getDropperLabel(dropper))
+				if allowedMissCount--; allowedMissCount < 0 {
+					return fmt.Errorf("with seed %d, dropper %q missed its outcome", seed, getDropperLabel(dropper))
+				}
 			}
 		}
 	}
@@ -55,14 +57,14 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name)), "missed its outcome")
+			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name), 0), "missed its outcome")
 		})
 	}
 }
 
 func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel")))
+	require.NoError(t, checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), 1)) // P3 allows one miss among its 144 trials.
 }
 
 // The round-trip time stands for the slow handshakes of a busy machine.
@@ -70,5 +72,5 @@ func TestPeriodicSilenceIsEjectedDespiteSlowHandshakes(t *testing.T) {
 	t.Parallel()
 	run := loadShippedScenario(t, "reference")
 	run.Network.SiteRTTMs = 600
-	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run), `"on_off 20%" missed its outcome`)
+	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run, 0), `"on_off 20%" missed its outcome`)
 }

@@ -18,7 +18,7 @@ connections alone prove the fault. One also voids the sentinel's claims for the 
 if the other samples and handshakes prove no downtime, or if its last three handshakes lacked a route and the others do not eject. While other samples
 fail too, it waits for their proof.
 
-That alone took 86% to 88% of the relay's pay, but ejected it in neither of two runs. [The missing ejection is open](../frequent-failed-lookups-delay-ejection.md).
+That alone took 86% to 88% of the relay's pay, but ejected it in neither of two runs. [The missing ejection is open](frequent-failed-lookups-delay-ejection.md).
 
 **Failed attempt.** With three attempts at a dial without a route, the second jury ejected the relay. That was undone, because it
 [burned an honest relay's pay](repeated-dial-hides-missing-route.md).

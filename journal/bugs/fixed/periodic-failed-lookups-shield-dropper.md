@@ -49,7 +49,7 @@ In the trials (`--divisor 10`, two runs each) no honest relay was ejected, and t
 In six virtual runs of `silent-droppers` they rose from 0.82% to 0.86%.
 
 **Cost.** A relay that refuses, and then loses its name, is suspended up to `T/2` later. A brief sample ends without a result after 24 late batches, which delays the proof against a relay
-that changes from refusals to lateness. [Half of the lookups](../frequent-failed-lookups-delay-ejection.md) still delay the ejection.
+that changes from refusals to lateness. [Half of the lookups](frequent-failed-lookups-delay-ejection.md) still delay the ejection.
 
 **Tests.** `TestSmallSeatEjectsARefusingRelayOfAFastStream`, `TestFasterBriefSamplesEjectNoRelayForPermittedFaults`,
 `TestFrequentFailedLookupsShieldNoRefusingRelay` and `TestSampleNeedsARouteAtItsStartAndAtOneConfirmingDial` in internal/audit.

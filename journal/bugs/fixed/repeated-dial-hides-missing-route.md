@@ -16,6 +16,6 @@ the last error. Three attempts outlast the sample's connect timeout of 5 s. An I
 **Fix.** A sample dials only once. Counting a repeated dial as a pending lookup was not tried, because the repetition
 [did not help](periodic-failed-lookups-shield-dropper.md) against failures that come in periods.
 
-**Cost.** A refusing relay whose lookups fail at random [loses most of its pay, but is not ejected](../frequent-failed-lookups-delay-ejection.md).
+**Cost.** A refusing relay whose lookups fail at random [loses most of its pay, but is not ejected](frequent-failed-lookups-delay-ejection.md).
 
 **Test.** `TestSlowReportOfAMissingRouteCountsAsOne` in internal/auditnode.

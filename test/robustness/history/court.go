@@ -44,7 +44,30 @@ func checkJuries(h *History, report reportFunc) {
 	}
 }
 
-// hasEjectingMajority recounts the votes: 14 seats of one jury eject, or 11 seats of each of two.
+// hasRepeatedConfirmation recounts a verdict of rules 4. 13 seats of the last jury must have found downtime that starts
+// over an epoch after the end of an earlier confirmation, and ends before another excused outage could start.
+func hasRepeatedConfirmation(closed *apiv1.Case, epoch time.Duration) bool {
+	const confirmingSeats, margin = 13, 10 * time.Second
+	if len(closed.GetPanels()) == 0 {
+		return false
+	}
+	panel, seatCount := closed.Panels[len(closed.Panels)-1], 0
+	for _, vote := range panel.GetVotes() {
+		period := vote.GetBallot().GetSamples().GetDowntime()
+		isInWindow := slices.ContainsFunc(closed.GetPriorDowntime(), func(earlier *apiv1.DowntimePeriod) bool {
+			return period.GetStartedAtMs()-earlier.GetEndedAtMs() >= (epoch+margin).Milliseconds() &&
+				period.GetEndedAtMs()-earlier.GetStartedAtMs() <= max(2*epoch, epoch*3/2+margin).Milliseconds()
+		})
+		for _, jurorID := range panel.GetSeats() {
+			if isInWindow && jurorID == vote.GetJurorId() && vote.GetBallot().GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE {
+				seatCount++
+			}
+		}
+	}
+	return len(panel.GetSeats()) == jurySize && seatCount >= confirmingSeats
+}
+
+// hasEjectingMajority recounts the votes under rules 1 to 3: 14 seats of one jury eject, or 11 seats of each of two.
 func hasEjectingMajority(closed *apiv1.Case) bool {
 	majorityCount := 0
 	for _, panel := range closed.GetPanels() {
@@ -138,7 +161,9 @@ func checkEjections(h *History, report reportFunc) {
 			report("case %d slashed relay %d by %d", closed.GetId(), id, closed.GetSlashedAmount())
 		}
 		if verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
-			hasVerdict[id] = hasEjectingMajority(closed)
+			if hasVerdict[id] = hasEjectingMajority(closed); closed.GetRulesVersion() >= 4 {
+				hasVerdict[id] = hasRepeatedConfirmation(closed, h.Epoch)
+			}
 		}
 		if verdict == apiv1.Verdict_VERDICT_SUSPENDED && hasSuspendingMajority(closed) {
 			hasSuspension[id] = true
@@ -151,7 +176,7 @@ func checkEjections(h *History, report reportFunc) {
 			report("relay %d is ejected without a recorded majority of %d seats", id, jurySize)
 		case id == h.DeadRelayID && (relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_SUSPENDED || relay.GetStreamCount() > 0):
 			report("relay %d stayed down, and has the status %v and %d streams; expected a suspension and none", id, relay.GetStatus(), relay.GetStreamCount())
-		case id == h.DeadRelayID && !hasSuspension[id]:
+		case id == h.DeadRelayID && !hasSuspension[id] && !relay.GetAbsent(): // Under rules 4 an absence suspends without a jury.
 			report("relay %d is suspended without a recorded majority of %d seats", id, jurySize)
 		case isEjected && h.IsProtected(id):
 			report("relay %d is ejected, although its outages were within the limits", id)

@@ -7,9 +7,11 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/audit/auditnode"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 const (
@@ -67,8 +69,16 @@ func (w *world) restartRelayAuditors(member *relay) {
 	if w.startRelayAuditors(member); member.juror == nil {
 		return
 	}
+	w.announceRestart(member)
 	for _, caseID := range w.ledger.GetCaseIDsOfRelay(member.id) {
 		w.stepAuditor(member.juror, w.describeCase(w.ledger.GetCase(caseID).CloneVT()))
+	}
+}
+
+func (w *world) announceRestart(member *relay) {
+	ownCase := w.ledger.GetCase(protocol.CaseID(w.ledger.GetRelay(member.id).GetOpenCaseId()))
+	if announcement := court.NewRestartAnnouncement(ownCase); announcement != nil {
+		w.submitAuditTransaction(member.nodeKey, SpenderJury, transaction.NewBody(announcement))
 	}
 }
 
@@ -151,7 +161,7 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 		if member.target == nil {
 			member.target = w.ledger.GetAuditTarget(member.id)
 		}
-		answer(1, audit.TargetFetched{Relay: member.id, Target: member.target, IsAbsent: w.ledger.GetRelay(member.id).Absent})
+		answer(1, audit.TargetFetched{Relay: member.id, Target: member.target})
 	case audit.FetchTickets:
 		if caller.spender == SpenderSentinel {
 			answer(0, w.issueTickets(action))
@@ -166,10 +176,7 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 		w.countAudit(SpenderProbe, messageCount, handshakeSize+2*receiptSize)
 		answer(handshakeRoundTrips+2, audit.ProbeEnded{Relay: action.Relay, Receipt: receipt})
 	case audit.AttemptHandshake:
-		isReachable := func(id protocol.RelayID) bool { return w.attemptHandshake(caller, w.relaysByID[id]) }
-		result := audit.HandshakeEnded{Relay: action.Relay, IsReachable: isReachable(action.Relay)}
-		result.IsControlReachable = !result.IsReachable && slices.ContainsFunc(action.Controls, isReachable)
-		answer(2*handshakeRoundTrips, result)
+		answer(handshakeRoundTrips, audit.HandshakeEnded{Relay: action.Relay, IsUnreachable: !w.attemptHandshake(caller, w.relaysByID[action.Relay])})
 	case audit.SurveyRelays:
 		result := audit.SurveyEnded{Accused: action.Accused, AttemptCount: action.Count}
 		for range action.Count { // Restarts do not depend on stake.

@@ -32,6 +32,7 @@ func (w *world) scheduleErrorJury(accused *relay, link *adversary.Link) {
 
 func (w *world) startErrorJury(accused *relay, link *adversary.Link) {
 	panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, SeatMessageBudget: rules.JurySeatMessages}
+	panel.CountsFromMs = w.getTime().UnixMilli()
 	for holder := range uint32(court.JurySize) {
 		panel.Seats = append(panel.Seats, holder+1)
 	}
@@ -41,7 +42,7 @@ func (w *world) startErrorJury(accused *relay, link *adversary.Link) {
 	}
 	if isSet := func() bool { return w.random.IntN(2) == 0 }; isSet() { // The bound holds for any hint.
 		update.Case.SamplingHint = &apiv1.SamplingHint{IsTotal: isSet(), IsLate: isSet(), IsAged: isSet(), SparesBackups: isSet(), IsMostlyDown: isSet()}
-		panel.SeatMessageBudget = rules.DowntimeSeatMessages
+		panel.SeatMessageBudget = rules.CountingSeatMessages
 	}
 	pendingCount, wrongCount := court.JurySize, 0
 	for _, holder := range panel.Seats {

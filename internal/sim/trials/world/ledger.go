@@ -130,6 +130,9 @@ func (w *world) handleOutcome(outcome state.Outcome) {
 		case *apiv1.Event_PanelDrawn:
 			w.recordPanel(kind.PanelDrawn)
 			w.castCartelVotes(kind.PanelDrawn)
+			if accused := w.relaysByID[kind.PanelDrawn.AccusedId]; accused.dropper != nil {
+				w.scheduleAt(accused.dropper.SelectFalseRestartTime(w.now), func() { w.announceRestart(accused) })
+			}
 		case *apiv1.Event_CaseClosed:
 			w.recordVerdict(kind.CaseClosed)
 			w.setAccused(w.relaysByID[kind.CaseClosed.AccusedId], false)

@@ -1,0 +1,181 @@
+package state_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// accuseOfDowntime files what a sentinel does after it has seen path faults for a minute.
+func (n *courtNetwork) accuseOfDowntime(accusedID protocol.RelayID) {
+	period := &apiv1.DowntimePeriod{StartedAtMs: int64(n.GetTime().Add(-time.Minute)), EndedAtMs: int64(n.GetTime()), DownMs: 1}
+	n.Submit(service, &apiv1.SentinelRecord{
+		AccusedId: uint32(accusedID), Charge: apiv1.Charge_CHARGE_UNAVAILABLE, HasPathFaults: true,
+		Samples: &apiv1.SampleSummary{SampleCount: 9, UnavailableCount: 9, Downtime: period},
+	})
+}
+
+// runAccusedAudits keeps a case open against each of accusedIDs, as a sentinel with a bad path would.
+func (n *courtNetwork) runAccusedAudits(duration time.Duration, accusedIDs ...protocol.RelayID) {
+	for step := epochLength / 20; duration > 0; duration -= step {
+		for _, accusedID := range accusedIDs {
+			n.accuseOfDowntime(accusedID)
+		}
+		n.runAudits(min(step, duration))
+	}
+}
+
+func TestOutageOfAnEpochInEveryThreeNeverEjects(t *testing.T) {
+	for name, fault := range map[string]relayFault{"total": {downPercent: 100}, "partial": {downPercent: 30}} {
+		for _, accusationDelay := range []time.Duration{0, epochLength / 2, epochLength * 17 / 20} {
+			t.Run(fmt.Sprint(name, " accused after ", accusationDelay), func(t *testing.T) {
+				n := launchCourtNetwork(t)
+				for range 3 {
+					n.startFault(n.accusedID, fault)
+					n.runAudits(accusationDelay)
+					n.runAccusedAudits(epochLength-accusationDelay, n.accusedID)
+					n.endFault(n.accusedID)
+					n.runAccusedAudits(2*epochLength, n.accusedID)
+				}
+				n.requireStatus(relayActive)
+				require.NotZero(t, n.getAccused().Penalties.GetDeductedPay(), "a jury has confirmed the outage")
+			})
+		}
+	}
+}
+
+func TestSecondConfirmationEjectsWithoutASlash(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 10})
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(epochLength)
+	require.Equal(t, apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY, n.getOpenCase().NextPanelKind)
+	require.NotZero(t, n.setMaintenance(true).RejectionCode, "the accused must stay for its follow-up")
+	n.leaveNetwork()
+	require.Equal(t, n.GetHash(), forkNetwork(t, n.Network).GetHash())
+	n.runAudits(epochLength)
+	require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_EJECTED}, n.listVerdicts())
+	require.EqualValues(t, courtStake, n.getAccused().Stake)
+}
+
+func TestTwoRecordsOfDeclaredLossEjectOnlyInTheFollowUpWindow(t *testing.T) {
+	const length = epochLength / 4
+	for delay, expected := range map[time.Duration]apiv1.RelayStatus{
+		epochLength + length: relayActive, epochLength + length + 20*time.Second: relayEjected, 2*epochLength - length + 20*time.Second: relayActive,
+	} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			n := launchCourtNetwork(t)
+			for range 2 {
+				period := &apiv1.DowntimePeriod{StartedAtMs: int64(n.GetTime().Add(-length)), EndedAtMs: int64(n.GetTime()), DownMs: 1000}
+				n.submitRecord(n.accusedID, period)
+				n.runAudits(delay)
+			}
+			n.runAudits(epochLength)
+			n.requireStatus(expected)
+		})
+	}
+}
+
+func TestSharedOutageVoidsConfirmations(t *testing.T) {
+	for name, affectedCount := range map[string]int{"a fifth of the stake": courtRelayCount / 5, "a twentieth of the stake": courtRelayCount / 20} {
+		t.Run(name, func(t *testing.T) {
+			n := launchCourtNetwork(t)
+			var affectedIDs []protocol.RelayID
+			for _, relayID := range n.GetStream(1).RelayIds[:affectedCount] {
+				affectedIDs = append(affectedIDs, protocol.RelayID(relayID))
+				n.startFault(protocol.RelayID(relayID), relayFault{downPercent: 100})
+			}
+			n.runAccusedAudits(6*epochLength, affectedIDs...)
+			require.Equal(t, affectedCount == courtRelayCount/5, n.GetStatus().ActiveRelayCount == courtRelayCount)
+		})
+	}
+}
+
+func TestOutageThatJurorsFindSharedEjectsNobody(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.unreachableControlCount = 6
+	n.startFault(n.accusedID, relayFault{downPercent: 100, isUnreachable: true})
+	n.runAccusedAudits(6*epochLength, n.accusedID)
+	n.requireStatus(relayActive)
+	require.Less(t, n.getKeptPay(), uint64(6*positionPay), "a shared outage is still unpaid")
+}
+
+func TestMissingRouteSuspendsForThreeEpochsAndNeverEjects(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 100, lacksRoute: true})
+	n.accuseOfDowntime(n.accusedID)
+	n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_SUSPENDED)
+	n.stopProcess(n.accusedID)
+	n.runAudits(epochLength / 4)
+	n.endFault(n.accusedID)
+	n.runAudits(2 * epochLength)
+	n.requireStatus(relaySuspended)
+	n.runAudits(epochLength)
+	n.requireStatus(relayActive)
+}
+
+func TestAbsenceOpensNoCaseAndCostsOnlyItsPay(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.AdvanceEpochs(1)
+	n.stopProcess(n.accusedID)
+	n.runAudits(epochLength)
+	require.Zero(t, n.getAccused().OpenCaseId+uint64(n.getAccused().StreamCount))
+	n.runAccusedAudits(5*epochLength, n.accusedID)
+	require.False(t, n.isInJuryPool(n.accusedID))
+	n.requireStatus(relaySuspended)
+	n.endFault(n.accusedID)
+	n.runAudits(3 * epochLength)
+	n.requireStatus(relayActive)
+	require.True(t, n.isInJuryPool(n.accusedID))
+	require.Zero(t, n.getAccused().ForfeitedPay)
+}
+
+func TestColludersCannotMoveAConfirmation(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 10})
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(10 * time.Second)
+	ballot := newBallot(n.getOpenCase(), apiv1.Finding_FINDING_UNAVAILABLE)
+	ballot.Samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: 1, EndedAtMs: int64(n.GetTime().Add(2 * epochLength))}
+	n.castSeats(n.getOpenCase(), 6, ballot)
+	n.runAudits(2 * epochLength)
+	n.requireStatus(relayEjected)
+}
+
+func TestOnlyTheAccusedAnnouncesARestartAndOnlyOnceToAPanel(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(10 * time.Second)
+	announcement := court.NewRestartAnnouncement(n.getOpenCase())
+	require.Equal(t, apiv1.RejectionCode_REJECTION_CODE_UNAUTHORIZED, n.Submit(statetest.DeriveNodeKey(n.flaggerID), announcement).RejectionCode)
+	expectedMs := int64(n.GetTime())
+	for range 2 {
+		n.MustSubmit(statetest.DeriveNodeKey(n.accusedID), announcement)
+		n.runAudits(10 * time.Second)
+	}
+	require.Equal(t, expectedMs, court.GetCurrentPanel(n.getOpenCase()).RestartedAtMs)
+	require.Nil(t, court.NewRestartAnnouncement(n.getOpenCase()))
+}
+
+func TestActivationOfRules4KeepsOnlyChargesOfDropping(t *testing.T) {
+	n := launchLegacyCourtNetwork(t)
+	n.startJury()
+	otherID := getHolder(n.Network, 1, 2)
+	n.accuseOfDowntime(otherID)
+	n.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
+	n.AdvanceEpochs(1)
+	require.EqualValues(t, 4, n.getOpenCase().RulesVersion)
+	require.Zero(t, n.GetRelay(otherID).OpenCaseId+n.GetRelay(n.flaggerID).LockedDeposits)
+	require.Equal(t, apiv1.RejectionCode_REJECTION_CODE_WRONG_STATE, n.reportPathFaults(otherID).RejectionCode, "relays change their release")
+	n.startFault(n.accusedID, relayFault{})
+	n.runAudits(epochLength)
+	require.True(t, slices.Contains(n.listVerdicts(), apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED))
+}
