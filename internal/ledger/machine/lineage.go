@@ -40,7 +40,9 @@ func (m *Machine) startLineage(lineage *apiv1.Lineage) error {
 		}
 		m.beaconState = beacon.DiscardKey(m.beaconState, holders)
 	}
-	m.state.RecordRestore(protocol.Timestamp(lineage.StartedAtMs))
+	if lineage.FirstRecordIndex > 0 { // A network's first lineage starts at the genesis.
+		m.state.RecordRestore(protocol.Timestamp(lineage.StartedAtMs))
+	}
 	m.lineages = append(slices.Clip(m.lineages), lineage)
 	return nil
 }
