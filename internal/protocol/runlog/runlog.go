@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// RulesVersion is the first version of the ledger's rules that has run logs.
+	RulesVersion = 4
 	// DefaultMaxOffline applies to a stream whose settings have no max_offline_ms.
 	DefaultMaxOffline = time.Hour
 	// MaxLead is how far a registered generation may be ahead of the ledger's time.
@@ -106,9 +108,11 @@ func EndRun(log *apiv1.RunLog, ended *apiv1.EndedRun) bool {
 	if run == nil || run.End != nil || end == nil {
 		return false
 	}
-	// The next run's frames must be able to name this end, whatever a stolen key states.
+	// The next run's frames could not name an end in a provisional generation, which may be above their own.
 	if uint64(wire.GetGeneration(protocol.Sequence(end.LastSequence))) > run.Generation || end.UncertainBefore > run.Generation {
-		end = &apiv1.RunEnd{UncertainBefore: run.Generation, TimeMs: end.TimeMs}
+		wasStopped := run.Stopped
+		run.Stopped = true
+		return !wasStopped
 	}
 	run.End = end.CloneVT()
 	return true
@@ -163,4 +167,9 @@ func RecordFormerPublisher(log *apiv1.RunLog, key []byte, now protocol.Timestamp
 func RecordRestore(log *apiv1.RunLog, restoredAt protocol.Timestamp, maxOfflineMs int64) {
 	log.Generation = max(log.Generation, uint64(GetMaxGeneration(restoredAt)))
 	appendRun(log, restoredAt, &apiv1.Run{Generation: log.Generation, MaxOfflineMs: maxOfflineMs})
+}
+
+// NewEnd returns what the header of a RunEnd frame states.
+func NewEnd(header wire.Header) *apiv1.RunEnd {
+	return &apiv1.RunEnd{LastSequence: uint64(header.Previous), UncertainBefore: uint64(header.UncertainBefore), TimeMs: header.GetPublishTime().UnixMilli()}
 }
