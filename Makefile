@@ -1,7 +1,7 @@
 export CGO_ENABLED ?= 0
 
 .PHONY: build dist image demo test test-browser test-clients fuzz lint generate bench-peers bench-failover \
-	ledger-seeds ledger-mutations trials scenarios known-bugs robustness robustness-mutations
+	ledger-seeds stream-seeds ledger-mutations trials scenarios known-bugs robustness robustness-mutations
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -96,6 +96,10 @@ bench-failover:
 # Takes about an hour of CPU time.
 ledger-seeds: build
 	bin/streamjury-sim ledger-seeds --count 10000
+
+# A million histories of the stream protocol, and every planted bug. Takes about four hours of CPU time.
+stream-seeds:
+	go test ./internal/sim/streamsim -count 1 -timeout 8h -v -seeds 250000 -rare-bugs
 
 # Plants each bug of mutation_test.go with a build overlay, and requires the simulation to catch it.
 ledger-mutations:

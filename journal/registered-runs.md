@@ -27,13 +27,15 @@ A *run* is one publisher's session on one stream, named by a random ID. It numbe
 5. **Report.** A subscriber follows the chain of `previous` numbers, and repairs or reports holes. It reports a possible
    gap at an uncertain frame, when its head is above `previous`, and from 0 when it starts at an overlapping frame.
 6. **Without the ledger** a publisher starts a *provisional* run after 2 s. Its frames give one possible gap through the end
-   of their generation. It is confirmed if the ledger later accepts that generation, and is superseded otherwise.
+   of their generation. It is confirmed if the ledger later accepts that generation, and is superseded otherwise. A running publisher
+   that such a run has left behind, ended or stalled, continues provisionally above it, so the stream flows throughout an outage.
 7. **Renumber.** Relays forward the highest generation, and state it, or a higher cursor of a subscriber, in their
    acknowledgements. A run that is still last in the log 5 s later moves to a higher generation: the same entry and lease,
    without a pause or a gap. The 5 s let a live provisional standby register first, and limit false hints.
 8. **Close.** The last grant has the last run. A subscriber repairs up to its end. If it has none, the subscriber waits
    10 s for one from an issuer or a relay, and then reports a possible gap.
-9. **Restore.** A restore adds an anonymous unended run to every open stream, 30 s ahead. Publishers register again.
+9. **Restore.** A restore adds an anonymous unended run to every open stream, 30 s ahead. Publishers register again. So does a stream
+   that is created within `max_offline` after it, because the lost history may have had one with that ID and name.
 
 Relays store nothing, and safety does not depend on them. A move needs no agreement.
 
@@ -41,7 +43,7 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 
 | Case | Rule |
 |---|---|
-| Stolen key | Routes give each former key its last generation, so the generation selects the one key that verifies a frame. Nothing is rewound. Relays take no new frame of a former key. A subscriber that followed the thief above the real run gets a gap that covers that run, after a renumbering. Until the replacement the thief can forge ends, so P9 does not hold for that key's runs. |
+| Stolen key | Routes give each former key its last generation, so the generation selects the one key that verifies a frame. Nothing is rewound. Relays take a former key's frames for 2 s more, so that its publisher can end its run. A subscriber that followed the thief above the real run gets a gap that covers that run, after a renumbering. Until the replacement the thief can forge ends, so P9 does not hold for that key's runs. |
 | Future generations | The ledger allows 30 s, relays and subscribers 60 s. |
 | Clock drift | Up to 1% between a publisher and the ledger. A cloned memory image, or a ledger clock that jumps ahead, is outside the model. |
 | Index overflow | A run renumbers at half of its 2^26 numbers, so at least 33 million messages are confirmed in an outage. At the limit it turns provisional. |
@@ -50,6 +52,22 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 | Start order | A publisher that has not registered yields to an unended run that began over 5 s after its own start. |
 | Fees | A transaction is free if it changes at least one log for each fee unit. Generations bound such changes to 16 starts a second. One transaction has 1,000 streams. |
 | Migration | Generations were already times, so stored sequence numbers and cursors stay below new ones. Every log starts empty: a cursor of wire 2 gets one possible gap. `runs.json` and `sequences.json` are no longer read. Wire 3 has its own signature domain. |
+
+## Limits
+
+| Limit | Effect |
+|---|---|
+| A ledger leader answers a read with an old log | It lengthens a lease, so a superseded run can confirm unreported. The planted bug `stale-read` shows it. |
+| A restore loses a rise of `max_offline`, or its backup precedes rules 4 | The anonymous run ends too early, or is missing. |
+| Every relay restarts after the last `Close` | A new subscription starts at 0, and reports a needless gap at the next run. |
+| Anyone can state a false cursor | It costs a renumbering, which is free. The wait doubles with each, up to half of the retention time. |
+
+## The simulation
+
+[internal/sim/streamsim](../internal/sim/streamsim) runs the three cores and the run log. It found two bugs that the unit tests had not:
+
+- An end in a provisional generation that the ledger never registered counted as that run's end, which hid messages from a later subscriber.
+- A publisher whose messages one relay had discarded for another run, and a second lacked, neither confirmed nor failed them.
 
 ## Options
 

@@ -369,7 +369,7 @@ Both runs also failed `gaps`, and the first `delivery`. Those were not traced.
 
 | change | verdict |
 |---|---|
-| `gaps` permits one for a move without a majority | Upheld. docs/publisher.md states it, and [the open bug](bugs/replaced-majority-gives-gap.md) has its own expected failure. The check asks for a lost majority at one instant, not for 5 s, because a redial can take that long |
+| `gaps` permits one for a move without a majority | Upheld. docs/publisher.md states it, and [the open bug](bugs/fixed/replaced-majority-gives-gap.md) has its own expected failure. The check asks for a lost majority at one instant, not for 5 s, because a redial can take that long |
 | A half-open link counts as not answering | Upheld. Planted gaps with another stream's link, or after the link's timeout, are reported |
 | A new relay counts as not answering for a grace | Too loose. It passed a gap after two moves without any fault, and one after a single old disk. It now needs a fault of the ledger or of that relay |
 | The short run logs one carried share in `served_time` | Too loose. A stop at a ledger fault explained a share in any later stop of that relay. The settlement must now precede that stop's end. The logged case had no expected failure, and now has `TestStopDuringALateRoundIsUnpaidDespiteASettlementBeforeTheReturn`. The short run cannot require the failure, which depends on timing. `make robustness` fails on it |
@@ -380,5 +380,5 @@ Both runs also failed `gaps`, and the first `delivery`. Those were not traced.
 | change | verdict |
 |---|---|
 | `held_pay` counts undecided time as unserved | Upheld. It is the ledger's rule, and its tests caught four planted faults of the check. The check still misses a release in an epoch that should not count |
-| The short run logs a late gap as [missed-takeover-gives-late-gap](bugs/missed-takeover-gives-late-gap.md) | Too loose. It passed a planted gap after a clean restart, and now needs an unproven end. It needs no fault of a relay, because the history does not record a slow one |
+| The short run logs a late gap as [missed-takeover-gives-late-gap](bugs/fixed/missed-takeover-gives-late-gap.md) | Too loose. It passed a planted gap after a clean restart, and now needs an unproven end. It needs no fault of a relay, because the history does not record a slow one |
 | The short run logs a long stop's carried share in `stopped_time` | Upheld, by reading. It needs a ledger fault at the stop's start, and adds at most a grace less an interval |

@@ -9,7 +9,6 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 // ledgerTimeout is how long a publisher with cached routes waits for the ledger before it starts without it.
@@ -116,26 +115,7 @@ func (p *Publisher) getNetworkTime() time.Time {
 	}
 }
 
-// getSharedTime prefers the relays' median, unless the ledger contradicts it, because two hosts' readings of the
-// ledger's time can differ by a round.
-func (p *Publisher) getSharedTime() (now time.Time, isKnown bool) {
-	now, isKnown = p.view.GetNetworkTime()
-	if relayTime, hasMedian := p.relayClocks.getMedian(); hasMedian && (!isKnown || relayTime.Sub(now).Abs() <= maxStatusAge) {
-		return relayTime, true
-	}
-	return now, isKnown
-}
-
 // getCachedTime returns a lower bound of network time.
 func (p *Publisher) getCachedTime() time.Time {
 	return protocol.Timestamp(p.view.GetSnapshot().Status.GetTimeMs()).Time()
-}
-
-// getMinGeneration never uses this host's clock, which could put a run above all later ones.
-func (p *Publisher) getMinGeneration() wire.Generation {
-	now := p.getCachedTime()
-	if stored := p.state.storedGeneration; stored <= wire.GetMaxGeneration(now) {
-		return max(stored, wire.GetMinGeneration(now))
-	}
-	return wire.GetMinGeneration(now)
 }

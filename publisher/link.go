@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
@@ -36,9 +34,8 @@ type link struct {
 	endpoint  *apiv1.RelayEndpoint
 	cancel    context.CancelFunc
 	// wake holds a token while the writer has work.
-	wake       chan struct{}
-	session    atomic.Pointer[session]
-	proofDials *semaphore.Weighted
+	wake    chan struct{}
+	session atomic.Pointer[session]
 
 	mutex       sync.Mutex
 	streams     map[StreamID]*stream

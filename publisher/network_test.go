@@ -104,7 +104,7 @@ func (n *testNetwork) publishConfirmed(sender *publisher.Publisher, payloads ...
 type testFeed struct {
 	*testNetwork
 	connection *relayclient.Connection
-	head       wire.Position
+	head       protocol.Sequence
 }
 
 func (n *testNetwork) openFeed() *testFeed {
@@ -113,7 +113,7 @@ func (n *testNetwork) openFeed() *testFeed {
 	connection, ack, err := relayclient.Subscribe(n.ctx, nil, n.route.GetRelays()[0], network, key, &apiv1.Subscribe{Ticket: issued})
 	require.NoError(n.t, err)
 	context.AfterFunc(n.ctx, connection.Close)
-	return &testFeed{testNetwork: n, connection: connection, head: wire.Position{Sequence: protocol.Sequence(ack.GetHead())}}
+	return &testFeed{testNetwork: n, connection: connection, head: protocol.Sequence(ack.GetHead())}
 }
 
 func (f *testFeed) readBatch() (wire.Frame, wire.Header) {

@@ -2,10 +2,10 @@
 //
 // Connect opens one stream; Open publishes any number of streams over shared connections. A publisher only dials. It
 // follows relay assignments on the ledger, keeps publishing while the ledger is down, and resends recent batches to a
-// relay that reconnects. A message is confirmed once a majority of its stream's relays has acknowledged it; Flush and
-// Close return an error unless every earlier message is.
+// relay that reconnects. A message is confirmed once a majority of its stream's relays has acknowledged it, in a run
+// that the ledger has registered; Flush and Close return an error unless every earlier message is.
 //
-// A stream has one publisher at a time. The one that starts last takes over, and the other gets ErrSuperseded.
+// A stream has one publisher at a time. The one that registers last takes over, and the other gets ErrSuperseded.
 package publisher
 
 import (
@@ -47,7 +47,7 @@ const (
 type (
 	// StreamID identifies a stream on the ledger.
 	StreamID = protocol.StreamID
-	// Sequence numbers a message. It increases by 1 within a publisher's run, and jumps forward between runs.
+	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as between two publishers.
 	Sequence = protocol.Sequence
 )
 
@@ -71,7 +71,8 @@ type Config struct {
 	Ledger *client.Client
 	// Key is the streams' publisher key.
 	Key client.PrivateKey
-	// StateDirectory lets the publisher start while the ledger is down. One process uses it at a time.
+	// StateDirectory lets the publisher start while the ledger is down, and shows that a crashed predecessor on this host has
+	// stopped. One process uses it at a time.
 	StateDirectory string
 	// StreamNames selects the streams to publish. Empty selects, and takes over, every stream of Key.
 	StreamNames []string
@@ -116,13 +117,14 @@ type Publisher struct {
 	relayClocks relayClocks
 	batcher     batcher
 	pauses      pauseTracker
+	registrar   registrar
 
 	// openedAt is when Open was called.
 	openedAt time.Time
 	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
 	hasCachedNames atomic.Bool
 
-	// mutex guards the next nine fields. It is acquired before any stream's mutex, which is before any link's.
+	// mutex guards the next ten fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
 	links   map[linkKey]*link
@@ -134,6 +136,8 @@ type Publisher struct {
 	successors map[StreamID]StreamID
 	// removedStreams holds those whose service reportService has not read since their removal.
 	removedStreams []*stream
+	// drainingStreams have been removed, and are ending their runs.
+	drainingStreams map[*stream]struct{}
 	// removalError reports the first stream that left the ledger with unconfirmed messages.
 	removalError error
 	// snapshot has the routes that were last applied.
@@ -144,8 +148,6 @@ type Publisher struct {
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 	close    func() error
-	// proofSenders end before lifetime does.
-	proofSenders sync.WaitGroup
 }
 
 // Open waits, until ctx ends, for routes from the ledger or the state directory. It connects to the relays, and takes
@@ -178,6 +180,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
 		successors: map[StreamID]StreamID{}, requestTimes: map[StreamID]time.Time{}, openedAt: time.Now(),
+		drainingStreams: map[*stream]struct{}{}, registrar: registrar{wake: make(chan struct{}, 1)},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
 		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
 		view: view.New(view.Config{
@@ -192,7 +195,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 			config.Logger.Error("route updates stopped", "error", err)
 		}
 	})
-	p.tasks.Go(func() { state.saveReservations(p.lifetime) })
+	p.tasks.Go(p.maintainRuns)
 	p.tasks.Go(p.batcher.runRounds)
 	snapshot, err := p.waitForRoutes(ctx)
 	if err != nil {
@@ -271,7 +274,7 @@ func (p *Publisher) newUnknownStreamError(id StreamID) error {
 // Flush waits, until ctx ends, for every message published before the call to be confirmed. Its error matches
 // ErrUnconfirmed. Once a message can no longer be confirmed, every later Flush of this Publisher fails.
 func (p *Publisher) Flush(ctx context.Context) error {
-	streams := p.listStreams()
+	streams := p.listUnendedStreams()
 	heads := make([]Sequence, len(streams))
 	for index, stream := range streams {
 		stream.applyEvent(func(now time.Time) { heads[index] = stream.core.RequestConfirmation(now) })
@@ -285,10 +288,10 @@ func (p *Publisher) Flush(ctx context.Context) error {
 	return cmp.Or(firstError, p.removalError)
 }
 
-// Close tells subscribers where each stream's run ends, so that the next publisher continues without a gap. It waits up
-// to 5 s for confirmation, and fails as Flush does. Call Flush first to wait longer. It then waits up to 10 s while no
-// relay has acknowledged the end, and up to 5 s to report the service during a recent ledger outage. Meanwhile it
-// takes up to 2 s to report the message rates.
+// Close records where each stream's run ends, so that the next publisher continues without a gap. It waits up to 5 s for
+// confirmation, and fails as Flush does. Call Flush first to wait longer. It then waits up to 10 s while neither the ledger
+// nor a relay has the end, and up to 5 s to report the service during a recent ledger outage. Meanwhile it takes up to 2 s
+// to report the message rates.
 func (p *Publisher) Close() error { return p.close() }
 
 func (p *Publisher) endStreams() error {
@@ -308,16 +311,14 @@ func (p *Publisher) endStreams() error {
 	defer cancel()
 	firstContext, cancel := context.WithTimeout(p.lifetime, firstRunEndTimeout)
 	defer cancel()
-	for _, stream := range streams {
-		_ = stream.waitUntil(firstContext, func(time.Time) bool { return err != nil || stream.core.IsEndStored() })
-		// A relay that misses the end costs subscribers at most the report of a possible gap.
+	for _, stream := range p.listUnendedStreams() {
+		_ = stream.waitUntil(firstContext, func(time.Time) bool { return stream.core.IsEndStored() })
+		// A relay that misses the end gets the last messages from its peers.
 		_ = stream.waitUntil(ctx, func(time.Time) bool { return stream.core.HasEnded() })
 		stream.stopPublishing(ErrClosed)
 	}
 	rateReport.Wait()
 	hasLedger := p.view.IsConnected()
-	context.AfterFunc(firstContext, p.cancel)
-	p.proofSenders.Wait()
 	p.cancel()
 	p.batcher.timer.close()
 	p.tasks.Wait()
@@ -333,4 +334,10 @@ func (p *Publisher) listStreams() []*stream {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return slices.Collect(maps.Values(p.streams))
+}
+
+func (p *Publisher) listUnendedStreams() []*stream {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return slices.AppendSeq(slices.Collect(maps.Values(p.streams)), maps.Keys(p.drainingStreams))
 }

@@ -76,12 +76,23 @@ func TestPublisherStartsWithoutTheLedgerOrACorrectClock(t *testing.T) {
 	first := n.openPublisher()
 	require.NoError(t, n.publishConfirmed(first, "before"))
 	require.NoError(t, first.Close())
-	for _, id := range n.ledger.GetRunningIDs() {
+	stoppedIDs := n.ledger.GetRunningIDs()
+	for _, id := range stoppedIDs {
 		n.ledger.StopNode(id)
 	}
 	n.config.Now = newOffsetClock(1)
-	require.NoError(t, n.publishConfirmed(n.openPublisher(), "during"))
-	feed.expectMessages("before", "during")
+	provisional := n.openPublisher()
+	_, err := provisional.Publish(n.ctx, n.stream, []byte("during"))
+	require.NoError(t, err)
+	feed.expectMessages("before", "<uncertain>", "during")
+	ctx, cancel := context.WithTimeout(n.ctx, 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, provisional.Flush(ctx), publisher.ErrUnconfirmed)
+
+	for _, id := range stoppedIDs {
+		n.ledger.StartNode(id)
+	}
+	require.NoError(t, provisional.Flush(n.ctx))
 }
 
 func TestBurstSurvivesHalfOpenConnections(t *testing.T) {

@@ -10,14 +10,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
@@ -28,6 +27,9 @@ func (p *Publisher) waitForRoutes(ctx context.Context) (*view.Snapshot, error) {
 	verified := map[string]bool{}
 	p.hasCachedNames.Store(p.waitForNetworkTime(ctx))
 	for snapshot := range p.view.Follow(ctx) {
+		if version := snapshot.Status.GetRulesVersion(); !snapshot.IsCached() && max(version, snapshot.Status.GetNextRulesVersion()) < runlog.RulesVersion {
+			return nil, fmt.Errorf("publishers need ledger rules %d, and the network has rules %d: its admin must activate them", runlog.RulesVersion, max(version, 1))
+		}
 		present := map[string]bool{}
 		for _, route := range snapshot.Routes {
 			present[route.GetName()] = true
@@ -101,7 +103,7 @@ func (p *Publisher) selectSuccessorsLocked(changed []*apiv1.StreamRoute, removed
 			continue
 		}
 		index := slices.IndexFunc(changed, func(route *apiv1.StreamRoute) bool { return route.GetName() == closed.name })
-		if index >= 0 && closed.stopPublishing(p.newUnknownStreamError(id)) == 0 {
+		if index >= 0 && closed.endRun(p.newUnknownStreamError(id)) == 0 {
 			selected[closed.name], p.successors[id] = true, StreamID(changed[index].GetStreamId())
 		}
 	}
@@ -139,12 +141,6 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 	p.closeUnusedLinksLocked()
 }
 
-func (p *Publisher) closeUnusedLinks() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.closeUnusedLinksLocked()
-}
-
 func (p *Publisher) closeUnusedLinksLocked() {
 	for key, link := range p.links {
 		if link.isUnused() {
@@ -171,7 +167,7 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requ
 		p.streams[id] = p.newStreamLocked(id, route, requestedAt)
 	}
 	p.streams[id].setRoute(publishercore.Route{
-		Version: route.GetRouteVersion(), Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS(),
+		Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS(),
 	}, links)
 }
 
@@ -184,17 +180,20 @@ func (p *Publisher) deriveSecret(route *apiv1.StreamRoute) (payloadkey.Secret, e
 }
 
 func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute, requestedAt time.Time) *stream {
-	previousKey, _ := identity.NewPublicKey(route.GetPreviousPublisherKey()) // Zero when the key was never replaced.
 	var runID [8]byte
 	_, _ = rand.Read(runID[:]) // crypto/rand.Read never returns an error.
 	created := &stream{publisher: p, id: id, name: route.GetName()}
 	created.core = publishercore.NewStream(time.Now(), publishercore.Config{
-		Key: p.config.Key, PreviousKey: previousKey, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
-		RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:])>>1)), MinGeneration: p.getMinGeneration(), LastGeneration: p.state.getLastGeneration(id),
-		RequestedAt: requestedAt, EpochLength: p.epochLength, Budget: p.budget,
-		GetNetworkTime: p.getNetworkTime, GetSharedTime: p.getSharedTime, IsTimeCorroborated: p.isTimeCorroborated,
+		Key: p.config.Key, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
+		Verifier: wire.NewRouteVerifier(p.config.Ledger.NetworkID(), route), RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:]))),
+		LockID: p.state.lockID, RequestedAt: requestedAt, EpochLength: p.epochLength, Budget: p.budget,
+		GetNetworkTime: p.getNetworkTime, IsTimeCorroborated: p.isTimeCorroborated,
 	}, publishercore.Route{})
-	created.applyEvent(func(time.Time) { created.timer = time.AfterFunc(0, created.handleTimer) })
+	created.applyEvent(func(now time.Time) {
+		if created.timer = time.AfterFunc(0, created.handleTimer); p.hasCachedNames.Load() && !p.view.IsConnected() {
+			created.core.HandleLedgerFailure(now) // Open has already waited for the ledger.
+		}
+	})
 	return created
 }
 
@@ -205,10 +204,27 @@ func (p *Publisher) removeStreamLocked(id StreamID) {
 	}
 	delete(p.streams, id)
 	p.removedStreams = append(p.removedStreams, removed)
-	head := removed.stopPublishing(p.newUnknownStreamError(id))
-	if p.removalError == nil {
-		p.removalError = removed.waitForConfirmation(p.lifetime, head) // A stopped stream answers at once.
-	}
+	cause := p.newUnknownStreamError(id)
+	head := removed.endRun(cause)
+	p.drainingStreams[removed] = struct{}{}
+	p.tasks.Go(func() { p.drainStream(removed, head, cause) })
+}
+
+// drainStream gives the relays of a removed stream the time to take its last messages.
+func (p *Publisher) drainStream(removed *stream, head Sequence, cause error) {
+	ctx, cancel := context.WithTimeout(p.lifetime, wire.DrainDelay)
+	defer cancel()
+	_ = removed.waitUntil(ctx, func(time.Time) bool { return removed.core.HasEnded() }) // The result follows below.
+	removed.stopPublishing(cause)
+	err := removed.waitForConfirmation(p.lifetime, head) // A stopped stream answers at once.
+	p.mutex.Lock()
+	p.removalError = cmp.Or(p.removalError, err)
+	p.closeUnusedLinksLocked()
+	p.mutex.Unlock()
+	_ = removed.waitUntil(p.lifetime, func(time.Time) bool { return removed.core.IsEndStored() }) // Close waits for it too.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.drainingStreams, removed)
 }
 
 func (p *Publisher) ensureLinkLocked(endpoint *apiv1.RelayEndpoint) *link {
@@ -216,7 +232,7 @@ func (p *Publisher) ensureLinkLocked(endpoint *apiv1.RelayEndpoint) *link {
 	if p.links[key] == nil {
 		ctx, cancel := context.WithCancel(p.lifetime)
 		created := &link{publisher: p, relayID: key.relayID, endpoint: endpoint, cancel: cancel, wake: make(chan struct{}, 1), streams: map[StreamID]*stream{}}
-		p.links[key], created.proofDials = created, semaphore.NewWeighted(maxProofDials)
+		p.links[key] = created
 		p.tasks.Go(func() { created.maintainConnection(ctx) })
 	}
 	return p.links[key]

@@ -145,7 +145,7 @@ func (s *session) tryWriteScheduled() (isComplete bool) {
 
 // writeScheduledLocked makes one write, in which the scheduled streams take turns. It wakes the writer for the rest.
 func (s *session) writeScheduledLocked() error {
-	var attachedIDs, claimedIDs []uint32
+	var attachedIDs []uint32
 	frames := s.buffer[:0]
 	for stream := s.takeTurnLocked(); stream != nil; stream = s.takeTurnLocked() {
 		var requests publishercore.Requests
@@ -153,19 +153,16 @@ func (s *session) writeScheduledLocked() error {
 		if requests.Attach {
 			attachedIDs = append(attachedIDs, uint32(stream.id))
 		}
-		if requests.AcknowledgedClaim {
-			claimedIDs = append(claimedIDs, uint32(stream.id))
-		}
 		if requests.Ping {
 			s.needsPing.Store(true)
 		}
-		if len(frames) >= maxWriteSize || len(attachedIDs)+len(claimedIDs) == wire.MaxStreamsPerAttach {
+		if len(frames) >= maxWriteSize || len(attachedIDs) == wire.MaxStreamsPerAttach {
 			s.link.wakeWriter()
 			break
 		}
 	}
-	if len(attachedIDs)+len(claimedIDs) > 0 {
-		frames = append(frames, wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: attachedIDs, AcknowledgedClaimStreamIds: claimedIDs})...)
+	if len(attachedIDs) > 0 {
+		frames = append(frames, wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: attachedIDs})...)
 	}
 	if s.needsPing.Swap(false) {
 		frames = append(frames, wire.EncodeControl(wire.TypePing, new(apiv1.Ping))...)

@@ -1,11 +1,9 @@
 package publisher
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -58,13 +56,6 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 		s.links[relay].scheduleStream(s)
 		startWrite(s.links[relay])
 	}
-	if actions.HasChangedRelays {
-		links := maps.Clone(s.links)
-		if maps.DeleteFunc(links, func(relay protocol.RelayID, _ *link) bool { return !s.core.HasRelay(relay) }); len(links) < len(s.links) {
-			s.setLinksLocked(now, links)
-			go s.publisher.closeUnusedLinks() // Publisher.mutex precedes s.mutex in the lock order.
-		}
-	}
 	if actions.HasOpenedBatch && !s.awaitsRound {
 		s.awaitsRound = true
 		s.publisher.batcher.addStream(now, s)
@@ -73,11 +64,8 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 		close(s.progress)
 		s.progress = nil
 	}
-	if actions.StartedGeneration != 0 {
-		s.publisher.state.reserveGeneration(s.id, actions.StartedGeneration)
-	}
-	if actions.ConfirmedProof != nil {
-		s.broadcastConfirmedProofLocked(actions.ConfirmedProof)
+	if actions.NeedsLedger {
+		s.publisher.registrar.addStreams(s)
 	}
 	for _, warning := range actions.Warnings {
 		s.publisher.config.Logger.Warn("publishing is impaired", "stream", s.name, "error", warning)
@@ -154,14 +142,11 @@ func (s *stream) waitForConfirmation(ctx context.Context, head Sequence) (err er
 	return nil
 }
 
-// setRoute applies route, whose relays are the keys of links. The core decides when the previous links are removed.
+// setRoute applies route, whose relays are the keys of links.
 func (s *stream) setRoute(route publishercore.Route, links map[protocol.RelayID]*link) {
 	s.keepFormerService(route)
 	s.applyEvent(func(now time.Time) {
 		s.core.SetRoute(now, route)
-		for relay, link := range s.links {
-			links[relay] = cmp.Or(links[relay], link)
-		}
 		s.setLinksLocked(now, links)
 	})
 }
@@ -181,11 +166,16 @@ func (s *stream) setLinksLocked(now time.Time, links map[protocol.RelayID]*link)
 	s.links = links
 }
 
-// stopPublishing makes later calls fail with cause, and returns the last message published.
-func (s *stream) stopPublishing(cause error) (head Sequence) {
+// endRun makes later calls fail with cause, and returns the last message published.
+func (s *stream) endRun(cause error) (head Sequence) {
 	s.applyEvent(func(now time.Time) {
-		s.core.Stop(cause)
+		s.core.End(now, cause)
 		head = s.core.RequestConfirmation(now)
 	})
 	return head
+}
+
+// stopPublishing also fails the messages that are not confirmed.
+func (s *stream) stopPublishing(cause error) {
+	s.applyEvent(func(time.Time) { s.core.Stop(cause) })
 }

@@ -52,7 +52,7 @@ func NewClient(config Config) *Client {
 
 func (c *Client) getVerifier(granted *grant) *wire.SharedVerifier {
 	stream, keys := granted.stream, granted.keys
-	created := wire.NewSharedVerifier(wire.NewVerifier(stream.Network, stream.Scope, stream.ID, keys.publisher, keys.previousPublisher))
+	created := wire.NewSharedVerifier(wire.NewVerifier(stream.Network, stream.Scope, stream.ID, keys.publisher, granted.GetRoute().GetFormerPublishers()...))
 	existing, _, _ := c.verifiers.PeekOrAdd(keys, created)
 	return cmp.Or(existing, created)
 }

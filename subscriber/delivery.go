@@ -24,7 +24,7 @@ const (
 )
 
 type (
-	// Sequence numbers a message. It increases by 1 while the publisher runs, and jumps forward at a restart.
+	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as at a publisher's restart.
 	Sequence = protocol.Sequence
 	// RelayID identifies a relay on the ledger.
 	RelayID = protocol.RelayID
@@ -115,7 +115,7 @@ func (r *batchReader) takeMessage() (_ Message, exists bool) {
 }
 
 func newUnreadableGap(batch delivery, cause error) *GapError {
-	return &GapError{After: max(batch.after, batch.header.FirstSequence-1), Through: batch.header.GetHead().Sequence, cause: cause}
+	return &GapError{After: max(batch.after, batch.header.FirstSequence-1), Through: batch.header.GetHead(), cause: cause}
 }
 
 // Next returns the next message. After a *GapError or an error of ctx, the subscription remains usable and has skipped

@@ -28,11 +28,11 @@ type GapError struct {
 	// The lost messages have sequence numbers above After and up to Through.
 	After, Through Sequence
 	// IsUncertain is true when the range may have had no message, as after a publisher's crash. It may also include
-	// delivered messages: a subscription's first such gap begins at 0 if a run may precede its start, unless it has AfterSequence
-	// and no frame shows that such a run has continued.
+	// delivered messages. It begins at 0 if the subscription starts while a replaced publisher may still be running.
 	IsUncertain bool
-	// IsRewind is true when the messages received above Through were signed by a publisher key that has been replaced,
-	// and may be forged. The next sequence number is below theirs.
+	// IsRewind is always false: sequence numbers only rise.
+	//
+	// Deprecated: a replaced publisher key causes a gap with IsUncertain.
 	IsRewind bool
 	// cause is set when the messages arrived but could not be decrypted.
 	cause error
@@ -42,8 +42,6 @@ func (e *GapError) Error() string {
 	switch {
 	case e.cause != nil:
 		return fmt.Sprintf("cannot decrypt the messages after sequence %d through %d: %v", e.After, e.Through, e.cause)
-	case e.IsRewind:
-		return fmt.Sprintf("the messages received above sequence %d were signed by a replaced publisher key, and earlier ones may be lost", e.Through)
 	case e.IsUncertain && e.Through == math.MaxInt64:
 		return fmt.Sprintf("messages after sequence %d through %d may be lost: the end of the closed stream is unknown", e.After, e.Through)
 	case e.IsUncertain:

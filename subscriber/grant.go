@@ -17,8 +17,10 @@ import (
 
 // streamKeys is everything that decides whether a frame verifies.
 type streamKeys struct {
-	scope                        protocol.StreamScope
-	publisher, previousPublisher identity.PublicKey
+	scope     protocol.StreamScope
+	publisher identity.PublicKey
+	// lastFormerGeneration tells apart two histories of a restored ledger, because a key never returns in one.
+	lastFormerGeneration uint64
 }
 
 type payloadKey struct {
@@ -35,8 +37,6 @@ type grant struct {
 	stream        ticket.Stream
 	keys          streamKeys
 	epochLength   time.Duration
-	// replacedKeys has the publisher keys that were replaced during the subscription, oldest first.
-	replacedKeys [][]byte
 	// receivedAt is on the subscription's clock, and clockOffset is network time minus that clock.
 	receivedAt  time.Time
 	clockOffset time.Duration
@@ -50,7 +50,9 @@ func newGrant(message *apiv1.Grant, now time.Time) *grant {
 	}
 	g.keys.scope = g.stream.Scope
 	g.keys.publisher, _ = identity.NewPublicKey(message.GetRoute().GetPublisherKey())
-	g.keys.previousPublisher, _ = identity.NewPublicKey(message.GetRoute().GetPreviousPublisherKey()) // It may be absent.
+	for _, former := range message.GetRoute().GetFormerPublishers() {
+		g.keys.lastFormerGeneration = former.GetLastGeneration()
+	}
 	g.payloadKeys = make([]payloadKey, 0, len(g.PayloadKeys))
 	for _, granted := range g.PayloadKeys {
 		if len(granted.GetKey()) == payloadkey.KeySize {
@@ -113,23 +115,6 @@ func (g *grant) inheritPayloadKeys(previous *grant) {
 	}
 }
 
-// inheritPublisherKeys omits the route's earlier keys, because the thief of one could give every later subscription a gap.
-func (g *grant) inheritPublisherKeys(previous *grant) {
-	if g.replacedKeys = previous.replacedKeys; g.keys.publisher == previous.keys.publisher {
-		return
-	}
-	g.replacedKeys = append(slices.Clone(g.replacedKeys), previous.keys.publisher.Bytes())
-	if g.keys.previousPublisher != previous.keys.publisher {
-		g.replacedKeys = append(g.replacedKeys, g.keys.previousPublisher.Bytes())
-	}
-	g.replacedKeys = g.replacedKeys[max(0, len(g.replacedKeys)-protocol.MaxEarlierKeyCount-1):]
-}
-
-// newEarlierKeys omits the last of replacedKeys, which is the route's previous key.
-func (g *grant) newEarlierKeys() wire.EarlierKeys {
-	return wire.NewEarlierKeys(g.stream.Network, g.stream.Scope, g.stream.ID, g.replacedKeys[:max(0, len(g.replacedKeys)-1)])
-}
-
 // keepLastTicket replaces the ticket of g, which the relays would refuse, with the one of previous that expires last.
 func (g *grant) keepLastTicket(previous *grant) {
 	g.Ticket, g.stream.ServiceKeys = cmp.Or(previous.GetReserveTicket(), previous.GetTicket()), previous.stream.ServiceKeys
@@ -166,6 +151,12 @@ func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.R
 		MayReport:          g.GetReportRight() != nil && !request.DisableReceipts,
 		HasNewKeys:         previous != nil && !g.hasSameKeys(previous),
 		HasNewPublisherKey: previous != nil && g.keys.publisher != previous.keys.publisher,
+	}
+	if last := g.GetRoute().GetLastRun(); last != nil {
+		route.LastRun = &subscribercore.LastRun{
+			RunID: wire.RunID(last.GetId()), HasEnd: last.GetEnd() != nil,
+			LastSequence: Sequence(last.GetEnd().GetLastSequence()), UncertainBefore: wire.Generation(last.GetEnd().GetUncertainBefore()),
+		}
 	}
 	for _, position := range protocol.GetPositionOrder(protocol.Slot(g.GetTicket().GetSlot()), len(endpoints)) {
 		if id := endpoints[position].GetRelayId(); id != 0 {

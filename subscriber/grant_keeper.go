@@ -146,7 +146,6 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	previous, renewal := s.grant, &s.renewal
 	if previous != nil {
 		next.inheritPayloadKeys(previous)
-		next.inheritPublisherKeys(previous)
 		if next.GetKeepsPreviousTickets() {
 			next.keepLastTicket(previous)
 		}
@@ -166,8 +165,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	}
 	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
 	route := next.newCoreRoute(previous, s.request)
-	if route.IsFinal = closure != nil && !next.GetStale(); route.HasNewPublisherKey {
-		s.highestRun = provenRun{}
+	if route.HasNewPublisherKey {
 		for _, link := range s.links {
 			link.hasReplacedKey = true
 		}
@@ -178,10 +176,13 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 		s.linkErr = errors.New("no relay is assigned to the stream")
 		s.refreshGrantLocked(true)
 	}
-	if closure == nil || route.IsFinal || route.HasNewKeys || !next.hasSameRelays(previous) { // Any other route would restart the drain.
+	if closure == nil || route.LastRun != nil || route.HasNewKeys || !next.hasSameRelays(previous) { // Any other route would restart the drain.
 		s.replacedGrant = previous
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
 		s.replacedGrant = nil
+	}
+	if route.LastRun != nil && !route.LastRun.HasEnd {
+		s.refreshGrantLocked(true) // A running publisher records its end when it learns of the closure.
 	}
 	if closure != nil {
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})

@@ -11,7 +11,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/transport"
-	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 	"github.com/streamjury/streamjury/internal/stream/relaylink"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
@@ -29,13 +28,6 @@ type link struct {
 	hasReplacedKey bool
 	// lastTicket is set if the service key was replaced after the relay left the route. That relay accepts no later ticket.
 	lastTicket *apiv1.Ticket
-}
-
-// provenRun is shown to each relay. One that has restarted would otherwise confirm a superseded publisher's messages,
-// which this subscription ignores.
-type provenRun struct {
-	generation wire.Generation
-	proof      wire.HeadProof
 }
 
 func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
@@ -87,9 +79,8 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
-		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof, IsRedundant: isRedundant,
+		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, IsRedundant: isRedundant,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
-		EarlierKeys: s.grant.newEarlierKeys(),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
@@ -140,9 +131,6 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 		s.stats.Checkpoints++
 	case event.Kind == subscribercore.LinkInvalid:
 		s.stats.InvalidFrames++
-	}
-	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && !source.hasReplacedKey && generation > s.highestRun.generation {
-		s.highestRun = provenRun{generation, wire.NewHeadProof(event.Frame)}
 	}
 	source.err = event.Err
 	if !event.Header.HasReplacedKey && !source.hasReplacedKey {

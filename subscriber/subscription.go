@@ -53,10 +53,9 @@ type Subscription struct {
 	// replacedGrant is set while the core takes the next route, and has the endpoints of the relays that leave.
 	replacedGrant *grant
 	// series holds the tickets that the primary is shown before that of the first grant.
-	series     ticket.Series
-	renewal    renewalState
-	links      map[RelayID]*link
-	highestRun provenRun
+	series  ticket.Series
+	renewal renewalState
+	links   map[RelayID]*link
 	// linkErr is the latest failure of a link, and endErr what Next returns after the last message.
 	linkErr, endErr error
 	queue           deliveryQueue
@@ -153,7 +152,7 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		key, hasKey := s.grant.findPayloadKey(action.Header.KeyID)
 		s.queue.push(delivery{header: action.Header, frame: action.Frame, after: action.After, relay: action.Relay, key: key, hasKey: hasKey})
 	case subscribercore.ActionGap:
-		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain, IsRewind: action.IsRewind}})
+		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
 	case subscribercore.ActionStart:
 		close(s.started)
 	case subscribercore.ActionClaim:

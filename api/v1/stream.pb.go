@@ -217,9 +217,6 @@ type Subscribe struct {
 	// The subscriber key's signature of the connection's binding and the relay's node key.
 	Proof []byte   `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	Mode  *SetMode `protobuf:"bytes,3,opt,name=mode,proto3" json:"mode,omitempty"`
-	// Optional: the head proof of the latest frame that the subscriber has. A restarted relay learns from it which runs
-	// are superseded.
-	HeadProof []byte `protobuf:"bytes,4,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
 	// True when the subscriber has the stream from another relay too. A full relay closes such a connection first.
 	Redundant     bool `protobuf:"varint,5,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -277,13 +274,6 @@ func (x *Subscribe) GetMode() *SetMode {
 	return nil
 }
 
-func (x *Subscribe) GetHeadProof() []byte {
-	if x != nil {
-		return x.HeadProof
-	}
-	return nil
-}
-
 func (x *Subscribe) GetRedundant() bool {
 	if x != nil {
 		return x.Redundant
@@ -300,10 +290,8 @@ type SetMode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         Start                  `protobuf:"varint,1,opt,name=start,proto3,enum=streamjury.v1.Start" json:"start,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	// The message after which the application has resumed its subscription, or 0. It selects SubscribeAck.after_proof.
-	ResumedSequence uint64 `protobuf:"varint,3,opt,name=resumed_sequence,json=resumedSequence,proto3" json:"resumed_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetMode) Reset() {
@@ -350,13 +338,6 @@ func (x *SetMode) GetAfterSequence() uint64 {
 	return 0
 }
 
-func (x *SetMode) GetResumedSequence() uint64 {
-	if x != nil {
-		return x.ResumedSequence
-	}
-	return 0
-}
-
 // SubscribeAck answers Subscribe and SetMode. The frames behind it belong to the new mode.
 type SubscribeAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -372,12 +353,7 @@ type SubscribeAck struct {
 	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
 	// True when the relay may lack messages that it has acknowledged, or that were confirmed in its absence: it has left the
 	// stream, or has had no Heartbeat or RunEnd from a publisher since it started, joined or returned.
-	HeadRestored bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
-	// With START_REPAIR_ONLY or START_AFTER: the proofs that a live feed gets as Status.branch_proof, behind its backlog. At most 16.
-	BranchProofs [][]byte `protobuf:"bytes,7,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
-	// The head proof of the batch that has the message SetMode.resumed_sequence, if the relay retains it. Its publish time
-	// dates the start of a resumed subscription. A subscriber ignores an invalid one.
-	AfterProof    []byte `protobuf:"bytes,8,opt,name=after_proof,json=afterProof,proto3" json:"after_proof,omitempty"`
+	HeadRestored  bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,20 +428,6 @@ func (x *SubscribeAck) GetHeadRestored() bool {
 		return x.HeadRestored
 	}
 	return false
-}
-
-func (x *SubscribeAck) GetBranchProofs() [][]byte {
-	if x != nil {
-		return x.BranchProofs
-	}
-	return nil
-}
-
-func (x *SubscribeAck) GetAfterProof() []byte {
-	if x != nil {
-		return x.AfterProof
-	}
-	return nil
 }
 
 // Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
@@ -740,10 +702,7 @@ func (x *Gap) GetUntilSequence() uint64 {
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True while the relay cannot claim to be current: it hears neither the highest run nor a peer that does.
-	Stalled bool `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// A head proof from a ProofExchange, whose head the relay's log may not include. A Status with it does not state
-	// stalled. A feed that begins with START_AFTER also gets the earlier ones. A subscriber ignores an invalid one.
-	BranchProof   []byte `protobuf:"bytes,2,opt,name=branch_proof,json=branchProof,proto3" json:"branch_proof,omitempty"`
+	Stalled       bool `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,13 +742,6 @@ func (x *Status) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
-}
-
-func (x *Status) GetBranchProof() []byte {
-	if x != nil {
-		return x.BranchProof
-	}
-	return nil
 }
 
 // Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
@@ -916,15 +868,7 @@ type Close struct {
 	Code   CloseCode              `protobuf:"varint,1,opt,name=code,proto3,enum=streamjury.v1.CloseCode" json:"code,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
-	HeadProof []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
-	// With NOT_ASSIGNED: the relay may have acknowledged messages above head_proof. It is also true if, since the last
-	// publisher, the relay has joined, or the route has shrunk so far that its majority could miss an earlier majority.
-	HeadUncertain bool `protobuf:"varint,4,opt,name=head_uncertain,json=headUncertain,proto3" json:"head_uncertain,omitempty"`
-	// With NOT_ASSIGNED: the last known frames of the runs that head_proof may not descend from, also after a restart. At most 17.
-	BranchProofs [][]byte `protobuf:"bytes,5,rep,name=branch_proofs,json=branchProofs,proto3" json:"branch_proofs,omitempty"`
-	// With NOT_ASSIGNED: the greatest relay count under which a message above head_proof may have been confirmed, or 0 if unknown.
-	// The relay may have missed the last route, so a subscriber compares this with that route.
-	MaxRelayCount uint32 `protobuf:"varint,6,opt,name=max_relay_count,json=maxRelayCount,proto3" json:"max_relay_count,omitempty"`
+	HeadProof     []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,43 +924,19 @@ func (x *Close) GetHeadProof() []byte {
 	return nil
 }
 
-func (x *Close) GetHeadUncertain() bool {
-	if x != nil {
-		return x.HeadUncertain
-	}
-	return false
-}
-
-func (x *Close) GetBranchProofs() [][]byte {
-	if x != nil {
-		return x.BranchProofs
-	}
-	return nil
-}
-
-func (x *Close) GetMaxRelayCount() uint32 {
-	if x != nil {
-		return x.MaxRelayCount
-	}
-	return 0
-}
-
 // Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
 // It may repeat, and changes no stream, so a standby can poll with it. When the first Attach names no stream of the
 // client's key, Close(NOT_ASSIGNED) follows the Ack.
 //
-// A publisher claims a stream with its run's first Heartbeat. The relay follows the run with the highest generation,
+// The relay follows the run with the highest generation,
 // on whichever connection its frames arrive, and answers a frame of any other run with an Ack that has head_proof.
 // On each connection the publisher sends its retained batches above the relay's head, a Heartbeat, and then live
 // frames. A frame that does not follow the head leaves a gap, which any later copy of the missing batches fills.
 type Attach struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	StreamIds []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
-	// The streams whose claim the relay acknowledged on this connection before the publisher started the run. Whatever the relay
-	// has of the previous run therefore precedes this one, whatever its date. It follows the run's first batch, and has no answer.
-	AcknowledgedClaimStreamIds []uint32 `protobuf:"varint,2,rep,packed,name=acknowledged_claim_stream_ids,json=acknowledgedClaimStreamIds,proto3" json:"acknowledged_claim_stream_ids,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attach) Reset() {
@@ -1056,16 +976,8 @@ func (x *Attach) GetStreamIds() []uint32 {
 	return nil
 }
 
-func (x *Attach) GetAcknowledgedClaimStreamIds() []uint32 {
-	if x != nil {
-		return x.AcknowledgedClaimStreamIds
-	}
-	return nil
-}
-
 // Ack acknowledges a publisher's frames cumulatively. The relay sends it at most 250 ms after a frame, before each Pong,
-// and at once after 256 KiB, a RunEnd, a change of run or a change of backpressure. A stream's entry waits until the
-// relay has stored its run and RunEnd on disk.
+// and at once after 256 KiB, a RunEnd, a change of run or a change of backpressure.
 type Ack struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []*StreamAck           `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
@@ -1123,8 +1035,7 @@ type StreamAck struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// NOT_ASSIGNED or UNAUTHORIZED when the relay discards this connection's frames of the stream. Its view of the
-	// ledger may be behind, so the publisher attaches again later. No other field is then set, except head_proof by a relay
-	// that has left the stream and still has its history.
+	// ledger may be behind, so the publisher attaches again later. No other field is then set.
 	Refusal CloseCode `protobuf:"varint,2,opt,name=refusal,proto3,enum=streamjury.v1.CloseCode" json:"refusal,omitempty"`
 	Head    uint64    `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
 	// The relay has received every message in (gap_end, head], and lacks the message at gap_end. The publisher resends
@@ -1138,20 +1049,9 @@ type StreamAck struct {
 	// True while a subscriber that keeps reading is far behind. The publisher then accepts new messages no faster than
 	// the stream's declared rate. It goes on sending those that it has accepted, and the relay goes on reading.
 	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
-	// True when, since the stream was new or the relay last took a frame from a publisher, it has forgotten nothing and
-	// neither it nor a peer has left the stream. A restart after a RunEnd forgets nothing, unless may_have_forgotten. A
-	// head_proof from a peer or subscriber does not show that no later run was forgotten.
-	Witness bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
-	// The relay's view of the route, without vacant positions. Both are set with head_proof, and after the route has changed.
-	// A publisher with an earlier route counts this relay only together with half of relay_ids, rounded up.
-	RouteVersion uint64   `protobuf:"varint,9,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
-	RelayIds     []uint32 `protobuf:"varint,10,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
-	// Up to fork_end the relay may lack messages without a gap, because it has taken another run's instead. Above both
-	// fork_end and gap_end it has every predecessor of its latest frame. A relay of the second release does not set it.
-	ForkEnd *uint64 `protobuf:"varint,11,opt,name=fork_end,json=forkEnd,proto3,oneof" json:"fork_end,omitempty"`
-	// True from a start with a missing or possibly outdated disk until the relay takes a frame from a publisher. A running
-	// publisher then treats it as a relay that has replaced its former self.
-	MayHaveForgotten bool `protobuf:"varint,12,opt,name=may_have_forgotten,json=mayHaveForgotten,proto3" json:"may_have_forgotten,omitempty"`
+	// Unless 0, a subscriber has asked for the messages above this sequence number, which exceeds head. It may have followed
+	// a run that the relay has not seen. Nothing proves it.
+	SubscriberCursor uint64 `protobuf:"varint,60,opt,name=subscriber_cursor,json=subscriberCursor,proto3" json:"subscriber_cursor,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1235,39 +1135,11 @@ func (x *StreamAck) GetBackpressure() bool {
 	return false
 }
 
-func (x *StreamAck) GetWitness() bool {
+func (x *StreamAck) GetSubscriberCursor() uint64 {
 	if x != nil {
-		return x.Witness
-	}
-	return false
-}
-
-func (x *StreamAck) GetRouteVersion() uint64 {
-	if x != nil {
-		return x.RouteVersion
+		return x.SubscriberCursor
 	}
 	return 0
-}
-
-func (x *StreamAck) GetRelayIds() []uint32 {
-	if x != nil {
-		return x.RelayIds
-	}
-	return nil
-}
-
-func (x *StreamAck) GetForkEnd() uint64 {
-	if x != nil && x.ForkEnd != nil {
-		return *x.ForkEnd
-	}
-	return 0
-}
-
-func (x *StreamAck) GetMayHaveForgotten() bool {
-	if x != nil {
-		return x.MayHaveForgotten
-	}
-	return false
 }
 
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
@@ -1279,7 +1151,7 @@ type Fetch struct {
 	// When not 0, there is no live feed: the peer answers as to a Repair of the range, and sends Close(COMPLETE).
 	UntilSequence uint64 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
 	// Keeps the live feed open while the peer hears no publisher. A Status then declares each change, and is stalled unless
-	// the peer hears the publisher itself. A relay of the second release ignores it.
+	// the peer hears the publisher itself.
 	AwaitsPublisher bool `protobuf:"varint,4,opt,name=awaits_publisher,json=awaitsPublisher,proto3" json:"awaits_publisher,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1406,92 +1278,21 @@ func (x *Probe) GetNonce() []byte {
 	return nil
 }
 
-// ProofExchange reveals the runs that disjoint majorities of two routes have confirmed. A relay sends it to every relay
-// of the current route after each change of the relays, its own departure included, and after a missed route.
-// The peer follows the highest run that is no minority run. It answers with a ProofExchange that has the last frames of
-// its other runs, and Close(COMPLETE).
-//
-// A publisher that loses the stream sends one with its last confirmed batch, unless a majority still has that batch.
-type ProofExchange struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// At most 18. One of a replaced publisher key supersedes no run, and one of a key that the route lacks is ignored.
-	HeadProofs [][]byte `protobuf:"bytes,2,rep,name=head_proofs,json=headProofs,proto3" json:"head_proofs,omitempty"`
-	// From the sponsor's service key: the ledger has closed the stream. The relay drains it until its own view has a later round.
-	StreamClosed  bool `protobuf:"varint,3,opt,name=stream_closed,json=streamClosed,proto3" json:"stream_closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProofExchange) Reset() {
-	*x = ProofExchange{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProofExchange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProofExchange) ProtoMessage() {}
-
-func (x *ProofExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProofExchange.ProtoReflect.Descriptor instead.
-func (*ProofExchange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *ProofExchange) GetStreamId() uint32 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
-func (x *ProofExchange) GetHeadProofs() [][]byte {
-	if x != nil {
-		return x.HeadProofs
-	}
-	return nil
-}
-
-func (x *ProofExchange) GetStreamClosed() bool {
-	if x != nil {
-		return x.StreamClosed
-	}
-	return false
-}
-
 var File_streamjury_v1_stream_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"\x1astreamjury/v1/stream.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"%\n" +
 	"\tChallenge\x12\x18\n" +
-	"\abinding\x18\x01 \x01(\fR\abinding\"\xb9\x01\n" +
+	"\abinding\x18\x01 \x01(\fR\abinding\"\xa0\x01\n" +
 	"\tSubscribe\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12*\n" +
-	"\x04mode\x18\x03 \x01(\v2\x16.streamjury.v1.SetModeR\x04mode\x12\x1d\n" +
-	"\n" +
-	"head_proof\x18\x04 \x01(\fR\theadProof\x12\x1c\n" +
-	"\tredundant\x18\x05 \x01(\bR\tredundant\"\x87\x01\n" +
+	"\x04mode\x18\x03 \x01(\v2\x16.streamjury.v1.SetModeR\x04mode\x12\x1c\n" +
+	"\tredundant\x18\x05 \x01(\bR\tredundantJ\x04\b\x04\x10\x05\"b\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
-	"\x10resumed_sequence\x18\x03 \x01(\x04R\x0fresumedSequence\"\xa5\x02\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequenceJ\x04\b\x03\x10\x04\"\xeb\x01\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
@@ -1499,10 +1300,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x126\n" +
 	"\x17service_key_endorsement\x18\x05 \x01(\fR\x15serviceKeyEndorsement\x12#\n" +
-	"\rhead_restored\x18\x06 \x01(\bR\fheadRestored\x12#\n" +
-	"\rbranch_proofs\x18\a \x03(\fR\fbranchProofs\x12\x1f\n" +
-	"\vafter_proof\x18\b \x01(\fR\n" +
-	"afterProof\"6\n" +
+	"\rhead_restored\x18\x06 \x01(\bR\fheadRestoredJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"6\n" +
 	"\x05Renew\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\"u\n" +
 	"\x06Repair\x12\x1d\n" +
@@ -1521,10 +1319,9 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\"S\n" +
 	"\x03Gap\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12%\n" +
-	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"E\n" +
+	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"(\n" +
 	"\x06Status\x12\x18\n" +
-	"\astalled\x18\x01 \x01(\bR\astalled\x12!\n" +
-	"\fbranch_proof\x18\x02 \x01(\fR\vbranchProof\"M\n" +
+	"\astalled\x18\x01 \x01(\bR\astalledJ\x04\b\x02\x10\x03\"M\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\tredundant\x18\x02 \x01(\bH\x00R\tredundant\x88\x01\x01B\f\n" +
@@ -1533,22 +1330,18 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"\xe0\x01\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"r\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
-	"\x0ehead_uncertain\x18\x04 \x01(\bR\rheadUncertain\x12#\n" +
-	"\rbranch_proofs\x18\x05 \x03(\fR\fbranchProofs\x12&\n" +
-	"\x0fmax_relay_count\x18\x06 \x01(\rR\rmaxRelayCount\"j\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProofJ\x04\b\x04\x10\a\"-\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
-	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12A\n" +
-	"\x1dacknowledged_claim_stream_ids\x18\x02 \x03(\rR\x1aacknowledgedClaimStreamIds\"R\n" +
+	"stream_ids\x18\x01 \x03(\rR\tstreamIdsJ\x04\b\x02\x10\x03\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x9d\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x99\x02\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1557,14 +1350,8 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"head_proof\x18\x05 \x01(\fR\theadProof\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\"\n" +
-	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12\x18\n" +
-	"\awitness\x18\b \x01(\bR\awitness\x12#\n" +
-	"\rroute_version\x18\t \x01(\x04R\frouteVersion\x12\x1b\n" +
-	"\trelay_ids\x18\n" +
-	" \x03(\rR\brelayIds\x12\x1e\n" +
-	"\bfork_end\x18\v \x01(\x04H\x00R\aforkEnd\x88\x01\x01\x12,\n" +
-	"\x12may_have_forgotten\x18\f \x01(\bR\x10mayHaveForgottenB\v\n" +
-	"\t_fork_end\"\x9d\x01\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12+\n" +
+	"\x11subscriber_cursor\x18< \x01(\x04R\x10subscriberCursorJ\x04\b\b\x10\r\"\x9d\x01\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +
@@ -1573,12 +1360,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x05Probe\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"r\n" +
-	"\rProofExchange\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1f\n" +
-	"\vhead_proofs\x18\x02 \x03(\fR\n" +
-	"headProofs\x12#\n" +
-	"\rstream_closed\x18\x03 \x01(\bR\fstreamClosed*P\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce*P\n" +
 	"\x05Start\x12\r\n" +
 	"\tSTART_NEW\x10\x00\x12\x0f\n" +
 	"\vSTART_AFTER\x10\x01\x12\x10\n" +
@@ -1613,36 +1395,35 @@ func file_streamjury_v1_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_streamjury_v1_stream_proto_goTypes = []any{
-	(Start)(0),            // 0: streamjury.v1.Start
-	(CloseCode)(0),        // 1: streamjury.v1.CloseCode
-	(*Challenge)(nil),     // 2: streamjury.v1.Challenge
-	(*Subscribe)(nil),     // 3: streamjury.v1.Subscribe
-	(*SetMode)(nil),       // 4: streamjury.v1.SetMode
-	(*SubscribeAck)(nil),  // 5: streamjury.v1.SubscribeAck
-	(*Renew)(nil),         // 6: streamjury.v1.Renew
-	(*Repair)(nil),        // 7: streamjury.v1.Repair
-	(*RepairData)(nil),    // 8: streamjury.v1.RepairData
-	(*RepairEnd)(nil),     // 9: streamjury.v1.RepairEnd
-	(*Gap)(nil),           // 10: streamjury.v1.Gap
-	(*Status)(nil),        // 11: streamjury.v1.Status
-	(*Ping)(nil),          // 12: streamjury.v1.Ping
-	(*Pong)(nil),          // 13: streamjury.v1.Pong
-	(*Close)(nil),         // 14: streamjury.v1.Close
-	(*Attach)(nil),        // 15: streamjury.v1.Attach
-	(*Ack)(nil),           // 16: streamjury.v1.Ack
-	(*StreamAck)(nil),     // 17: streamjury.v1.StreamAck
-	(*Fetch)(nil),         // 18: streamjury.v1.Fetch
-	(*Probe)(nil),         // 19: streamjury.v1.Probe
-	(*ProofExchange)(nil), // 20: streamjury.v1.ProofExchange
-	(*Ticket)(nil),        // 21: streamjury.v1.Ticket
+	(Start)(0),           // 0: streamjury.v1.Start
+	(CloseCode)(0),       // 1: streamjury.v1.CloseCode
+	(*Challenge)(nil),    // 2: streamjury.v1.Challenge
+	(*Subscribe)(nil),    // 3: streamjury.v1.Subscribe
+	(*SetMode)(nil),      // 4: streamjury.v1.SetMode
+	(*SubscribeAck)(nil), // 5: streamjury.v1.SubscribeAck
+	(*Renew)(nil),        // 6: streamjury.v1.Renew
+	(*Repair)(nil),       // 7: streamjury.v1.Repair
+	(*RepairData)(nil),   // 8: streamjury.v1.RepairData
+	(*RepairEnd)(nil),    // 9: streamjury.v1.RepairEnd
+	(*Gap)(nil),          // 10: streamjury.v1.Gap
+	(*Status)(nil),       // 11: streamjury.v1.Status
+	(*Ping)(nil),         // 12: streamjury.v1.Ping
+	(*Pong)(nil),         // 13: streamjury.v1.Pong
+	(*Close)(nil),        // 14: streamjury.v1.Close
+	(*Attach)(nil),       // 15: streamjury.v1.Attach
+	(*Ack)(nil),          // 16: streamjury.v1.Ack
+	(*StreamAck)(nil),    // 17: streamjury.v1.StreamAck
+	(*Fetch)(nil),        // 18: streamjury.v1.Fetch
+	(*Probe)(nil),        // 19: streamjury.v1.Probe
+	(*Ticket)(nil),       // 20: streamjury.v1.Ticket
 }
 var file_streamjury_v1_stream_proto_depIdxs = []int32{
-	21, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
+	20, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
 	4,  // 1: streamjury.v1.Subscribe.mode:type_name -> streamjury.v1.SetMode
 	0,  // 2: streamjury.v1.SetMode.start:type_name -> streamjury.v1.Start
-	21, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
+	20, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
 	1,  // 4: streamjury.v1.Close.code:type_name -> streamjury.v1.CloseCode
 	17, // 5: streamjury.v1.Ack.streams:type_name -> streamjury.v1.StreamAck
 	1,  // 6: streamjury.v1.StreamAck.refusal:type_name -> streamjury.v1.CloseCode
@@ -1660,14 +1441,13 @@ func file_streamjury_v1_stream_proto_init() {
 	}
 	file_streamjury_v1_ticket_proto_init()
 	file_streamjury_v1_stream_proto_msgTypes[10].OneofWrappers = []any{}
-	file_streamjury_v1_stream_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_stream_proto_rawDesc), len(file_streamjury_v1_stream_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,11 +54,6 @@ func (m *Subscribe) CloneVT() *Subscribe {
 		copy(tmpBytes, rhs)
 		r.Proof = tmpBytes
 	}
-	if rhs := m.HeadProof; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.HeadProof = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,7 +72,6 @@ func (m *SetMode) CloneVT() *SetMode {
 	r := new(SetMode)
 	r.Start = m.Start
 	r.AfterSequence = m.AfterSequence
-	r.ResumedSequence = m.ResumedSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -107,20 +101,6 @@ func (m *SubscribeAck) CloneVT() *SubscribeAck {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ServiceKeyEndorsement = tmpBytes
-	}
-	if rhs := m.BranchProofs; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.BranchProofs = tmpContainer
-	}
-	if rhs := m.AfterProof; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.AfterProof = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -233,11 +213,6 @@ func (m *Status) CloneVT() *Status {
 	}
 	r := new(Status)
 	r.Stalled = m.Stalled
-	if rhs := m.BranchProof; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.BranchProof = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -296,21 +271,10 @@ func (m *Close) CloneVT() *Close {
 	r := new(Close)
 	r.Code = m.Code
 	r.Reason = m.Reason
-	r.HeadUncertain = m.HeadUncertain
-	r.MaxRelayCount = m.MaxRelayCount
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.HeadProof = tmpBytes
-	}
-	if rhs := m.BranchProofs; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.BranchProofs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -332,11 +296,6 @@ func (m *Attach) CloneVT() *Attach {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.StreamIds = tmpContainer
-	}
-	if rhs := m.AcknowledgedClaimStreamIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.AcknowledgedClaimStreamIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -384,22 +343,11 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.GapEnd = m.GapEnd
 	r.Stalled = m.Stalled
 	r.Backpressure = m.Backpressure
-	r.Witness = m.Witness
-	r.RouteVersion = m.RouteVersion
-	r.MayHaveForgotten = m.MayHaveForgotten
+	r.SubscriberCursor = m.SubscriberCursor
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.HeadProof = tmpBytes
-	}
-	if rhs := m.RelayIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RelayIds = tmpContainer
-	}
-	if rhs := m.ForkEnd; rhs != nil {
-		tmpVal := *rhs
-		r.ForkEnd = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -455,33 +403,6 @@ func (m *Probe) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ProofExchange) CloneVT() *ProofExchange {
-	if m == nil {
-		return (*ProofExchange)(nil)
-	}
-	r := new(ProofExchange)
-	r.StreamId = m.StreamId
-	r.StreamClosed = m.StreamClosed
-	if rhs := m.HeadProofs; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.HeadProofs = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ProofExchange) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (this *Challenge) EqualVT(that *Challenge) bool {
 	if this == that {
 		return true
@@ -516,9 +437,6 @@ func (this *Subscribe) EqualVT(that *Subscribe) bool {
 	if !this.Mode.EqualVT(that.Mode) {
 		return false
 	}
-	if string(this.HeadProof) != string(that.HeadProof) {
-		return false
-	}
 	if this.Redundant != that.Redundant {
 		return false
 	}
@@ -542,9 +460,6 @@ func (this *SetMode) EqualVT(that *SetMode) bool {
 		return false
 	}
 	if this.AfterSequence != that.AfterSequence {
-		return false
-	}
-	if this.ResumedSequence != that.ResumedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -579,18 +494,6 @@ func (this *SubscribeAck) EqualVT(that *SubscribeAck) bool {
 		return false
 	}
 	if this.HeadRestored != that.HeadRestored {
-		return false
-	}
-	if len(this.BranchProofs) != len(that.BranchProofs) {
-		return false
-	}
-	for i, vx := range this.BranchProofs {
-		vy := that.BranchProofs[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if string(this.AfterProof) != string(that.AfterProof) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -722,9 +625,6 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.Stalled != that.Stalled {
 		return false
 	}
-	if string(this.BranchProof) != string(that.BranchProof) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -797,21 +697,6 @@ func (this *Close) EqualVT(that *Close) bool {
 	if string(this.HeadProof) != string(that.HeadProof) {
 		return false
 	}
-	if this.HeadUncertain != that.HeadUncertain {
-		return false
-	}
-	if len(this.BranchProofs) != len(that.BranchProofs) {
-		return false
-	}
-	for i, vx := range this.BranchProofs {
-		vy := that.BranchProofs[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if this.MaxRelayCount != that.MaxRelayCount {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -833,15 +718,6 @@ func (this *Attach) EqualVT(that *Attach) bool {
 	}
 	for i, vx := range this.StreamIds {
 		vy := that.StreamIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.AcknowledgedClaimStreamIds) != len(that.AcknowledgedClaimStreamIds) {
-		return false
-	}
-	for i, vx := range this.AcknowledgedClaimStreamIds {
-		vy := that.AcknowledgedClaimStreamIds[i]
 		if vx != vy {
 			return false
 		}
@@ -919,25 +795,7 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 	if this.Backpressure != that.Backpressure {
 		return false
 	}
-	if this.Witness != that.Witness {
-		return false
-	}
-	if this.RouteVersion != that.RouteVersion {
-		return false
-	}
-	if len(this.RelayIds) != len(that.RelayIds) {
-		return false
-	}
-	for i, vx := range this.RelayIds {
-		vy := that.RelayIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if p, q := this.ForkEnd, that.ForkEnd; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	if this.MayHaveForgotten != that.MayHaveForgotten {
+	if this.SubscriberCursor != that.SubscriberCursor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -998,37 +856,6 @@ func (this *Probe) EqualVT(that *Probe) bool {
 
 func (this *Probe) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Probe)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ProofExchange) EqualVT(that *ProofExchange) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.StreamId != that.StreamId {
-		return false
-	}
-	if len(this.HeadProofs) != len(that.HeadProofs) {
-		return false
-	}
-	for i, vx := range this.HeadProofs {
-		vy := that.HeadProofs[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if this.StreamClosed != that.StreamClosed {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ProofExchange) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ProofExchange)
 	if !ok {
 		return false
 	}
@@ -1114,13 +941,6 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if len(m.HeadProof) > 0 {
-		i -= len(m.HeadProof)
-		copy(dAtA[i:], m.HeadProof)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadProof)))
-		i--
-		dAtA[i] = 0x22
-	}
 	if m.Mode != nil {
 		size, err := m.Mode.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1181,11 +1001,6 @@ func (m *SetMode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ResumedSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedSequence))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
 		i--
@@ -1228,22 +1043,6 @@ func (m *SubscribeAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.AfterProof) > 0 {
-		i -= len(m.AfterProof)
-		copy(dAtA[i:], m.AfterProof)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AfterProof)))
-		i--
-		dAtA[i] = 0x42
-	}
-	if len(m.BranchProofs) > 0 {
-		for iNdEx := len(m.BranchProofs) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.BranchProofs[iNdEx])
-			copy(dAtA[i:], m.BranchProofs[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchProofs[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
 	}
 	if m.HeadRestored {
 		i--
@@ -1544,13 +1343,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.BranchProof) > 0 {
-		i -= len(m.BranchProof)
-		copy(dAtA[i:], m.BranchProof)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchProof)))
-		i--
-		dAtA[i] = 0x12
-	}
 	if m.Stalled {
 		i--
 		if m.Stalled {
@@ -1695,30 +1487,6 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MaxRelayCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRelayCount))
-		i--
-		dAtA[i] = 0x30
-	}
-	if len(m.BranchProofs) > 0 {
-		for iNdEx := len(m.BranchProofs) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.BranchProofs[iNdEx])
-			copy(dAtA[i:], m.BranchProofs[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchProofs[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
-	if m.HeadUncertain {
-		i--
-		if m.HeadUncertain {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.HeadProof) > 0 {
 		i -= len(m.HeadProof)
 		copy(dAtA[i:], m.HeadProof)
@@ -1771,14 +1539,14 @@ func (m *Attach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.AcknowledgedClaimStreamIds) > 0 {
+	if len(m.StreamIds) > 0 {
 		var pksize2 int
-		for _, num := range m.AcknowledgedClaimStreamIds {
+		for _, num := range m.StreamIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.AcknowledgedClaimStreamIds {
+		for _, num := range m.StreamIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1788,26 +1556,6 @@ func (m *Attach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.StreamIds) > 0 {
-		var pksize4 int
-		for _, num := range m.StreamIds {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.StreamIds {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1894,55 +1642,12 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayHaveForgotten {
+	if m.SubscriberCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriberCursor))
 		i--
-		if m.MayHaveForgotten {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x60
-	}
-	if m.ForkEnd != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ForkEnd))
-		i--
-		dAtA[i] = 0x58
-	}
-	if len(m.RelayIds) > 0 {
-		var pksize2 int
-		for _, num := range m.RelayIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.RelayIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x52
-	}
-	if m.RouteVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouteVersion))
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.Witness {
-		i--
-		if m.Witness {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0xe0
 	}
 	if m.Backpressure {
 		i--
@@ -2103,63 +1808,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ProofExchange) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ProofExchange) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ProofExchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.StreamClosed {
-		i--
-		if m.StreamClosed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.HeadProofs) > 0 {
-		for iNdEx := len(m.HeadProofs) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.HeadProofs[iNdEx])
-			copy(dAtA[i:], m.HeadProofs[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadProofs[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.StreamId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Challenge) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2192,10 +1840,6 @@ func (m *Subscribe) SizeVT() (n int) {
 		l = m.Mode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.HeadProof)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Redundant {
 		n += 2
 	}
@@ -2214,9 +1858,6 @@ func (m *SetMode) SizeVT() (n int) {
 	}
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
-	}
-	if m.ResumedSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2247,16 +1888,6 @@ func (m *SubscribeAck) SizeVT() (n int) {
 	}
 	if m.HeadRestored {
 		n += 2
-	}
-	if len(m.BranchProofs) > 0 {
-		for _, b := range m.BranchProofs {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	l = len(m.AfterProof)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2353,10 +1984,6 @@ func (m *Status) SizeVT() (n int) {
 	if m.Stalled {
 		n += 2
 	}
-	l = len(m.BranchProof)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2413,18 +2040,6 @@ func (m *Close) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HeadUncertain {
-		n += 2
-	}
-	if len(m.BranchProofs) > 0 {
-		for _, b := range m.BranchProofs {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.MaxRelayCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRelayCount))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2438,13 +2053,6 @@ func (m *Attach) SizeVT() (n int) {
 	if len(m.StreamIds) > 0 {
 		l = 0
 		for _, e := range m.StreamIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.AcknowledgedClaimStreamIds) > 0 {
-		l = 0
-		for _, e := range m.AcknowledgedClaimStreamIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2500,24 +2108,8 @@ func (m *StreamAck) SizeVT() (n int) {
 	if m.Backpressure {
 		n += 2
 	}
-	if m.Witness {
-		n += 2
-	}
-	if m.RouteVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouteVersion))
-	}
-	if len(m.RelayIds) > 0 {
-		l = 0
-		for _, e := range m.RelayIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ForkEnd != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ForkEnd))
-	}
-	if m.MayHaveForgotten {
-		n += 2
+	if m.SubscriberCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubscriberCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2560,28 +2152,6 @@ func (m *Probe) SizeVT() (n int) {
 	l = len(m.Nonce)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ProofExchange) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.StreamId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
-	}
-	if len(m.HeadProofs) > 0 {
-		for _, b := range m.HeadProofs {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.StreamClosed {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2807,40 +2377,6 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeadProof", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HeadProof = append(m.HeadProof[:0], dAtA[iNdEx:postIndex]...)
-			if m.HeadProof == nil {
-				m.HeadProof = []byte{}
-			}
-			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
@@ -2946,25 +2482,6 @@ func (m *SetMode) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterSequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumedSequence", wireType)
-			}
-			m.ResumedSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ResumedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3166,72 +2683,6 @@ func (m *SubscribeAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeadRestored = bool(v != 0)
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BranchProofs", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BranchProofs = append(m.BranchProofs, make([]byte, postIndex-iNdEx))
-			copy(m.BranchProofs[len(m.BranchProofs)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterProof", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AfterProof = append(m.AfterProof[:0], dAtA[iNdEx:postIndex]...)
-			if m.AfterProof == nil {
-				m.AfterProof = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3780,40 +3231,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BranchProof", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BranchProof = append(m.BranchProof[:0], dAtA[iNdEx:postIndex]...)
-			if m.BranchProof == nil {
-				m.BranchProof = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4150,77 +3567,6 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 				m.HeadProof = []byte{}
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeadUncertain", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HeadUncertain = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BranchProofs", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BranchProofs = append(m.BranchProofs, make([]byte, postIndex-iNdEx))
-			copy(m.BranchProofs[len(m.BranchProofs)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxRelayCount", wireType)
-			}
-			m.MaxRelayCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxRelayCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4347,82 +3693,6 @@ func (m *Attach) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamIds", wireType)
-			}
-		case 2:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.AcknowledgedClaimStreamIds = append(m.AcknowledgedClaimStreamIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.AcknowledgedClaimStreamIds) == 0 {
-					m.AcknowledgedClaimStreamIds = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.AcknowledgedClaimStreamIds = append(m.AcknowledgedClaimStreamIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedClaimStreamIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4729,11 +3999,11 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Backpressure = bool(v != 0)
-		case 8:
+		case 60:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriberCursor", wireType)
 			}
-			var v int
+			m.SubscriberCursor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4743,147 +4013,11 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SubscriberCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Witness = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RouteVersion", wireType)
-			}
-			m.RouteVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RouteVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.RelayIds = append(m.RelayIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.RelayIds) == 0 {
-					m.RelayIds = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.RelayIds = append(m.RelayIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayIds", wireType)
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForkEnd", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ForkEnd = &v
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveForgotten", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayHaveForgotten = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5126,128 +4260,6 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				m.Nonce = []byte{}
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ProofExchange) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ProofExchange: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ProofExchange: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
-			}
-			m.StreamId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StreamId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeadProofs", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HeadProofs = append(m.HeadProofs, make([]byte, postIndex-iNdEx))
-			copy(m.HeadProofs[len(m.HeadProofs)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamClosed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StreamClosed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

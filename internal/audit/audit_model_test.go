@@ -70,7 +70,7 @@ func (m *auditModel) getTarget() *apiv1.AuditTarget {
 	m.target, m.reportedAt = &apiv1.AuditTarget{Relay: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}}, reportedAt
 	for index, position := range m.positions {
 		getHead := func(at time.Duration) uint64 {
-			return uint64(position.stream.getHeader(modelRelay{}.findLatestFrame(position.stream, at)).GetHead().Sequence)
+			return uint64(position.stream.getHeader(modelRelay{}.findLatestFrame(position.stream, at)).GetHead())
 		}
 		end := min(reportedAt, cmp.Or(position.stream.stoppedAt, never))
 		m.target.Streams = append(m.target.Streams, &apiv1.AuditStream{

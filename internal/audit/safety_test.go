@@ -24,7 +24,7 @@ func newScriptedBatch(index int) wire.Header {
 	sequence := wire.MinGeneration.GetFirstSequence() + protocol.Sequence(1000+index)
 	return wire.Header{
 		Type: wire.TypeBatch, RunID: 1, BatchNumber: uint32(1001 + index), FirstSequence: sequence, MessageCount: 1,
-		Previous: wire.Position{Sequence: sequence - 1, RunID: 1}, PublishedAtMicros: scriptStart.Add(time.Duration(index) * time.Second).UnixMicro(),
+		Previous: sequence - 1, PublishedAtMicros: scriptStart.Add(time.Duration(index) * time.Second).UnixMicro(),
 	}
 }
 
@@ -78,7 +78,7 @@ func TestLyingControlCannotFrameARelayOfAStoppedPublisher(t *testing.T) {
 					if relay == 4 {
 						return []subscribercore.LinkEvent{{Kind: subscribercore.LinkAck, Header: heads[1]}}
 					}
-					return []subscribercore.LinkEvent{{Kind: subscribercore.LinkAck, Header: heads[0], After: heads[0].GetHead().Sequence, IsStalled: true}}
+					return []subscribercore.LinkEvent{{Kind: subscribercore.LinkAck, Header: heads[0], After: heads[0].GetHead(), IsStalled: true}}
 				},
 				isDelivered: func(protocol.RelayID, int) bool { return false },
 			}.runSample(t)
@@ -107,7 +107,7 @@ func TestFaultBeforeTheFirstFrameDoesNotConcealLoss(t *testing.T) {
 			runSample := func(isDropped func(index int) bool) *Sample {
 				return relayScript{
 					answerDial: func(relay protocol.RelayID, dialCount int, head wire.Header) []subscribercore.LinkEvent {
-						ack := subscribercore.LinkEvent{Kind: subscribercore.LinkAck, Header: head, After: head.GetHead().Sequence}
+						ack := subscribercore.LinkEvent{Kind: subscribercore.LinkAck, Header: head, After: head.GetHead()}
 						if relay == scriptedTarget && dialCount == 1 {
 							return answerFirstDial(ack)
 						}

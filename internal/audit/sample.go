@@ -190,7 +190,7 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 // or a relay could avoid every sample with a fault from which subscribers recover.
 func (s *Sample) startWindow(now time.Time, head wire.Header) {
 	s.handshakeDuration = s.link.handshakeDuration
-	s.windowStart, s.runStart, s.servedHead = now, now, head.GetHead().Sequence
+	s.windowStart, s.runStart, s.servedHead = now, now, head.GetHead()
 	s.setLatest(now, head)
 	if !s.window.isBackup {
 		s.windowStart = now.Add(s.window.age)
@@ -211,14 +211,14 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 		return
 	}
 	if s.runStart = now; now.Before(s.windowStart) || s.window.isBrief && header.MessageCount == 0 {
-		s.servedHead = header.GetHead().Sequence
+		s.servedHead = header.GetHead()
 		s.endOutage(now)
 		return
 	}
 	if s.servedAt.IsZero() {
 		s.firstPublishedAt = header.GetPublishTime()
 	}
-	s.servedAt, s.servedHead = now, header.GetHead().Sequence
+	s.servedAt, s.servedHead = now, header.GetHead()
 	s.delivered.add(getBatchCost(observation), 1)
 	// The publisher's clock bounds the window too, or frames that queued at a busy auditor would lengthen it.
 	s.isWindowOver = s.isWindowOver || s.window.isBrief || now.Sub(s.windowStart) > s.window.duration || s.delivered.frames > s.window.maxBatches ||
@@ -231,7 +231,7 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength uint64) {
 	count, class := float64(runLength-min(runLength, s.statedCount)), getFaultClass(fault)
 	if class == classDeclared && !now.Before(s.windowStart) {
-		s.gap.addRun(now, s.latest.GetHead().Sequence, runLength)
+		s.gap.addRun(now, s.latest.GetHead(), runLength)
 	}
 	if s.isAnchored {
 		s.loss[measureAnchored][class] += count

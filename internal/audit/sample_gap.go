@@ -58,7 +58,7 @@ func (s *Sample) observeGapControl(now time.Time, event subscribercore.LinkEvent
 		}
 	case subscribercore.LinkRepairData:
 		s.cost.add(cost{messages: float64(event.Header.MessageCount), frames: 1}, 1)
-		if s.closeLink(now, &g.control); event.Header.FirstSequence <= after+1 && after < event.Header.GetHead().Sequence {
+		if s.closeLink(now, &g.control); event.Header.FirstSequence <= after+1 && after < event.Header.GetHead() {
 			g.count = 0
 		}
 	case subscribercore.LinkRepairEnd, subscribercore.LinkClosed:

@@ -38,7 +38,7 @@ func (s *Sample) advancePairing(now time.Time) (awaitsFrame bool) {
 	if !s.window.isPaired || s.windowStart.IsZero() || !s.window.hasNewFeed() || s.window.duration < s.getOpeningSpan()-s.getControlTimeout() {
 		return false
 	}
-	awaitsFrame = len(p.arrivals) > 0 && p.arrivals[len(p.arrivals)-1].head > s.latest.GetHead().Sequence
+	awaitsFrame = len(p.arrivals) > 0 && p.arrivals[len(p.arrivals)-1].head > s.latest.GetHead()
 	switch {
 	case s.isWindowOver && p.control.Link != nil:
 		if p.control.IsOpen() && !awaitsFrame && s.servedAt.IsZero() {
@@ -53,21 +53,21 @@ func (s *Sample) advancePairing(now time.Time) (awaitsFrame bool) {
 }
 
 func (s *Sample) observePairedControl(now time.Time, event subscribercore.LinkEvent) {
-	p, head := &s.pairing, event.Header.GetHead().Sequence
+	p, head := &s.pairing, event.Header.GetHead()
 	switch {
 	case s.classifyEvent(now, &p.control, event).Fault != subscribercore.FaultNone:
 		s.closeLink(now, &p.control)
 	case float64(len(p.arrivals)) > s.window.maxBatches:
 		s.isWindowOver = true
 	case now.Sub(event.Header.GetPublishTime()) > s.timing.Deadline: // The publisher may have sent it late.
-	case head > s.latest.GetHead().Sequence && (len(p.arrivals) == 0 || head > p.arrivals[len(p.arrivals)-1].head):
+	case head > s.latest.GetHead() && (len(p.arrivals) == 0 || head > p.arrivals[len(p.arrivals)-1].head):
 		p.arrivals = append(p.arrivals, arrival{head, now})
 	}
 }
 
 // observeLateFrame counts a batch of the window that the paired control showed more than a deadline ago.
 func (s *Sample) observeLateFrame(now time.Time, header wire.Header) {
-	p, head := &s.pairing, header.GetHead().Sequence
+	p, head := &s.pairing, header.GetHead()
 	index := slices.IndexFunc(p.arrivals, func(shown arrival) bool { return shown.head >= head })
 	if p.hasLateFrame = true; index < 0 {
 		s.extendOutage(now, subscribercore.FaultLate)
@@ -98,7 +98,7 @@ func (s *Sample) getQueueEnd(header wire.Header) time.Time {
 	if s.timing.DeclaredRate == 0 || s.latest.RunID == 0 {
 		return time.Time{}
 	}
-	start, queueTime := header.GetPublishTime(), countMessagesAfter(s.latest.GetHead().Sequence, header)/float64(s.timing.DeclaredRate)
+	start, queueTime := header.GetPublishTime(), countMessagesAfter(s.latest.GetHead(), header)/float64(s.timing.DeclaredRate)
 	if s.queuedUntil.After(start) {
 		start = s.queuedUntil
 	}

@@ -92,7 +92,7 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 		return o.control.Link == nil && s.awaitTime(now, o.controlAt) && !s.openControl(now)
 	}
 	if s.link.Link == nil && s.awaitTime(now, o.redialAt) {
-		mode := subscribercore.Mode{Start: subscribercore.StartAfter, After: s.latest.GetHead().Sequence}
+		mode := subscribercore.Mode{Start: subscribercore.StartAfter, After: s.latest.GetHead()}
 		if s.windowStart.IsZero() || o.fault != subscribercore.FaultDisconnected {
 			mode.Start = subscribercore.StartNew
 		}
@@ -155,7 +155,7 @@ func (s *Sample) getNextOwedTime() time.Time {
 	if !o.queueEnd.After(o.referenceAt) {
 		return o.queueEnd
 	}
-	messageCount := countMessagesAfter(s.latest.GetHead().Sequence, o.reference)
+	messageCount := countMessagesAfter(s.latest.GetHead(), o.reference)
 	if o.reference.RunID == s.latest.RunID {
 		// The numbers of both heads' batches may belong to heartbeats, which hold no message.
 		messageCount -= max(0, float64(o.reference.BatchNumber)-float64(s.latest.BatchNumber)-2)
@@ -183,7 +183,7 @@ func (s *Sample) countMissing() float64 {
 
 // countMessagesAfter returns the messages above after, up to the head of header, that belong to the run of that head.
 func countMessagesAfter(after protocol.Sequence, header wire.Header) float64 {
-	head := header.GetHead().Sequence
+	head := header.GetHead()
 	firstOwed := max(after+1, wire.GetGeneration(head).GetFirstSequence())
 	return float64(head + 1 - min(head+1, firstOwed))
 }

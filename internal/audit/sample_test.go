@@ -15,7 +15,7 @@ import (
 )
 
 func acceptDial(_ protocol.RelayID, _ int, head wire.Header) []subscribercore.LinkEvent {
-	return []subscribercore.LinkEvent{{Kind: subscribercore.LinkAck, Header: head, After: head.GetHead().Sequence}}
+	return []subscribercore.LinkEvent{{Kind: subscribercore.LinkAck, Header: head, After: head.GetHead()}}
 }
 
 func refuseDial(protocol.RelayID, int, wire.Header) []subscribercore.LinkEvent {

@@ -62,7 +62,7 @@ func (s modelStream) getHeader(index int) wire.Header {
 	first := wire.MinGeneration.GetFirstSequence() + protocol.Sequence(1+batchCount)
 	header := wire.Header{
 		Type: wire.TypeHeartbeat, RunID: 1, BatchNumber: uint32(2 + batchCount), FirstSequence: first,
-		Previous: wire.Position{Sequence: first - 1, RunID: 1}, PublishedAtMicros: scriptStart.Add(s.getPublishTime(index)).UnixMicro(),
+		Previous: first - 1, PublishedAtMicros: scriptStart.Add(s.getPublishTime(index)).UnixMicro(),
 	}
 	if index%(s.heartbeatCount+1) == 0 {
 		header.Type, header.MessageCount = wire.TypeBatch, 1
@@ -253,13 +253,13 @@ func (m *sampleModel) acceptFeed(feed *modelFeed, request LinkAction) {
 
 func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 	latest := feed.relay.findLatestFrame(m.stream, m.now)
-	requested := sort.Search(latest+1, func(index int) bool { return m.stream.getHeader(index).GetHead().Sequence > request.Mode.After })
+	requested := sort.Search(latest+1, func(index int) bool { return m.stream.getHeader(index).GetHead() > request.Mode.After })
 	switch request.Kind {
 	case PingLink:
 		if feed.relay.ignoresPings {
 			return
 		}
-		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkPong, Head: m.stream.getHeader(feed.frameIndex).GetHead().Sequence})
+		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkPong, Head: m.stream.getHeader(feed.frameIndex).GetHead()})
 	case RepairLink:
 		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkRepairData, Header: m.stream.getHeader(requested)})
 	default:
@@ -268,7 +268,7 @@ func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 		}
 		_, isStalled := findRange(feed.relay.stalls, m.now)
 		m.sendEvent(feed, subscribercore.LinkEvent{
-			Kind: subscribercore.LinkAck, Header: m.stream.getHeader(latest), After: m.stream.getHeader(feed.frameIndex).GetHead().Sequence, IsStalled: isStalled,
+			Kind: subscribercore.LinkAck, Header: m.stream.getHeader(latest), After: m.stream.getHeader(feed.frameIndex).GetHead(), IsStalled: isStalled,
 		})
 		if request.Mode.Start != subscribercore.StartRepairOnly && !feed.relay.isSilent {
 			m.scheduleFrame(feed)

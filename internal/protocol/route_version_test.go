@@ -21,13 +21,11 @@ func TestRouteVersionsFollowTheLedger(t *testing.T) {
 		network.AdvanceEpochs(1)
 		first := network.GetStreamRoute(id)
 		require.EqualValues(t, 6, first.GetRouteVersion())
-		for index, relay := range first.GetRelays()[:3] {
-			require.True(t, index > 1 || protocol.HasOriginalMajority(network.GetStreamRoute(id)))
+		for _, relay := range first.GetRelays()[:3] {
 			network.MustSubmit(statetest.Owner, &apiv1.LeaveRelay{RelayId: relay.GetRelayId()})
 			network.AdvanceEpochs(2)
 		}
 		last := network.GetStreamRoute(id)
-		require.False(t, protocol.HasOriginalMajority(last))
 
 		network.MustSubmit(statetest.Sponsor, &apiv1.CloseStream{StreamId: uint32(id)})
 		for range 2 {

@@ -53,8 +53,6 @@ func TestBrowserGetsWhatFollowedAnUnseenChangeOfAClosedStream(t *testing.T) {
 				p.closeStream()
 			})
 			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
-			// The publisher that follows a move has no witness, so its first run is a possible gap.
-			p.runScript(fmt.Sprintf("window.deliveries = deliveries.filter(({ kind }) => kind === 'message' || %t)", name != "every relay is replaced"))
 			p.requirePayloads(payloads)
 			p.requireStreamEnd()
 		})
@@ -85,18 +83,12 @@ func TestBrowserReadsAClosedStreamWithAServiceKeyThatNoIssuerHadWhileItWasOpen(t
 }
 
 func TestBrowserFollowsTheLastGrantToTheRemainingMessages(t *testing.T) {
-	for name, closure := range unseenClosures {
+	for name, closeStream := range unseenClosures {
 		t.Run(name, func(t *testing.T) {
 			p := startReadingPage(t)
 			var payloads [][]byte
-			p.blockPage(func() { payloads = closure.closeStream(p.testNetwork) })
+			p.blockPage(func() { payloads = closeStream(p.testNetwork) })
 			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
-			if closure.mayHaveGapBefore {
-				p.runScript("deliveries[0]?.isUncertain && deliveries.shift()")
-			}
-			if closure.hasGapAfter {
-				require.Equal(t, "gap", evaluateScript[string](p, "deliveries.pop()?.kind ?? ''"))
-			}
 			require.Equal(t, len(payloads), evaluateScript[int](p, "deliveries.length"))
 			p.requirePayloads(payloads)
 			p.requireStreamEnd()

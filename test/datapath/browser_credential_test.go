@@ -20,6 +20,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 )
 
@@ -100,10 +101,9 @@ func TestBrowserLeavesAFutureRunOfTheReplacedKey(t *testing.T) {
 	require.True(t, p.takeDeliveries(1)[0].IsUncertain)
 	p.requirePayloads(forged)
 	p.openPublisher()
-	payloads := p.publishBatches(2)
 	p.setRoutes(p.getRoute())
-	gap := p.takeDeliveries(1)[0]
-	require.True(t, gap.IsRewind, "%+v", gap)
+	payloads := p.publishUntilAbove(wire.GetMinGeneration(time.Now().Add(10 * time.Second)).GetLastSequence())
+	require.True(t, p.takeDeliveries(1)[0].IsUncertain)
 	p.requirePayloads(payloads)
 }
 

@@ -37,7 +37,7 @@ type browserDelivery struct {
 	Sequence               protocol.Sequence `json:"sequence,string"`
 	After                  protocol.Sequence `json:"after,string"`
 	Through                protocol.Sequence `json:"through,string"`
-	IsUncertain, IsRewind  bool
+	IsUncertain            bool
 	RelayID                protocol.RelayID
 }
 

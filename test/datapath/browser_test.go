@@ -282,11 +282,3 @@ func BenchmarkBrowserDelivery(b *testing.B) {
 		})
 	}
 }
-
-func TestBrowserShowsRestartedRelaysTheHighestRun(t *testing.T) {
-	p := openBrowserPage(startNetwork(t, networkOptions{}))
-	p.startReading(nil)
-	p.exchangeBatches(1)
-	p.requireRunProofAfterRestart()
-	p.exchangeBatches(2)
-}

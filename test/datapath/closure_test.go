@@ -65,7 +65,7 @@ var unseenChanges = map[string]func(*testNetwork) [][]byte{
 		return n.publishBatches(3)
 	},
 	"every relay is replaced": func(n *testNetwork) [][]byte {
-		require.NoError(n.t, n.publisher.Close()) // Or the new relays may learn its end, and be witnesses.
+		require.NoError(n.t, n.publisher.Close()) // Only the ledger has its end.
 		for id := range protocol.RelayID(relayCount) {
 			n.replaceRelay(id + 1)
 		}
@@ -111,9 +111,6 @@ func TestClosedStreamDeliversWhatFollowedAnUnseenChange(t *testing.T) {
 			payloads := applyChange(n)
 			n.closeStream()
 			reconnect()
-			if name == "every relay is replaced" {
-				require.True(t, n.requireGap(subscription).IsUncertain, "the second publisher has no witness")
-			}
 			n.requireMessages(subscription, payloads)
 			n.requireEnd(subscription)
 		})
@@ -131,7 +128,7 @@ func TestClosedStreamThatItsRelaysForgotEndsWithAGap(t *testing.T) {
 }
 
 func TestRestartsBetweenRunsAndBeforeTheClosureAreNoGap(t *testing.T) {
-	n := startNetwork(t, networkOptions{storesRuns: true})
+	n := startNetwork(t, networkOptions{})
 	subscription, _ := n.subscribe()
 	for range 2 {
 		n.restartPublisher()

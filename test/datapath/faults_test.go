@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -81,12 +80,10 @@ func listMisbehaviors() map[string]frameFilter {
 }
 
 type testRelay struct {
-	id                     protocol.RelayID
-	listenerConfig         relay.ListenerConfig
-	server                 *relay.Server
-	runFile, runDigestPath string
-	filter                 atomic.Pointer[frameFilter]
-	lastSubscribe          atomic.Pointer[apiv1.Subscribe]
+	id             protocol.RelayID
+	listenerConfig relay.ListenerConfig
+	server         *relay.Server
+	filter         atomic.Pointer[frameFilter]
 }
 
 // setFilter applies to present and future subscriptions. nil makes the relay honest.
@@ -100,10 +97,6 @@ func (n *testNetwork) setFilters(filter frameFilter) {
 
 func (n *testNetwork) addRelay() {
 	added := &testRelay{listenerConfig: relay.ListenerConfig{Key: identity.GenerateKey(), Address: "127.0.0.1:0", WebSocketAddress: "127.0.0.1:0", Logger: n.logger}}
-	if n.storesRuns {
-		added.runFile = filepath.Join(n.t.TempDir(), "runs.json")
-		added.runDigestPath = added.runFile + ".digest"
-	}
 	added.setFilter(nil)
 	n.startRelay(added)
 	stake := protocol.Amount(n.ledger.Genesis.GetParameters().GetMinStake())
@@ -123,7 +116,7 @@ func (n *testNetwork) startRelay(started *testRelay) {
 	started.listenerConfig.Address, started.listenerConfig.WebSocketAddress = endpoints.Addr().String(), endpoints.WebSocketAddr().String()
 	server, err := relay.Start(relay.Config{
 		Network: n.ledger.Client.NetworkID(), Key: started.listenerConfig.Key, EpochLength: n.epochLength, Limits: n.relayLimits, Logger: n.logger,
-		RunFile: started.runFile, RunDigestPath: started.runDigestPath, Dial: n.partition.newDialer(started.listenerConfig.Address),
+		Dial:     n.partition.newDialer(started.listenerConfig.Address),
 		Listener: filteringListener{Listener: endpoints, relay: started}, OnLossReport: func(report relay.LossReport) { n.lossReports <- report },
 	})
 	require.NoError(n.t, err)
@@ -150,10 +143,6 @@ type filteringListener struct {
 func (l filteringListener) Accept() (*relay.Client, error) {
 	client, err := l.Listener.Accept()
 	if err == nil && client.FirstFrame.Type() == wire.TypeSubscribe {
-		var request apiv1.Subscribe
-		if client.FirstFrame.DecodeControl(&request) == nil {
-			l.relay.lastSubscribe.Store(&request)
-		}
 		client.Conn = filteringConn{Conn: client.Conn, relay: l.relay}
 	}
 	return client, err

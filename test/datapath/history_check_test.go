@@ -30,7 +30,7 @@ func isInGap(sequence subscriber.Sequence, events []receivedEvent) bool {
 		switch gap := event.gap; {
 		case gap == nil:
 			head, isSkipped = event.sequence, isSkipped || 0 < head && head < sequence && sequence < event.sequence
-		case gap.After < sequence && sequence <= gap.Through && (!isSkipped || gap.IsRewind):
+		case gap.After < sequence && sequence <= gap.Through && !isSkipped:
 			return true
 		}
 	}
@@ -43,8 +43,6 @@ func checkHistory(sent []sentMessage, firstIndex int, events []receivedEvent) er
 	isReceived := map[string]bool{}
 	for _, event := range events {
 		switch {
-		case event.gap != nil && event.gap.IsRewind:
-			head = event.gap.Through
 		case event.gap != nil:
 		case event.sequence <= head || isReceived[event.payload]:
 			return fmt.Errorf("message %s with sequence %d is repeated or out of order", event.payload, event.sequence)

@@ -197,7 +197,7 @@ func TestSubscriberPassesPrimaryThatAnswersButSendsNoMessage(t *testing.T) {
 		}),
 		"declares false gaps": filterBatches(func(frame wire.Frame) []byte {
 			header, _ := frame.DecodeHeader() // The relay has verified it.
-			return wire.EncodeControl(wire.TypeGap, &apiv1.Gap{AfterSequence: uint64(header.FirstSequence - 1), UntilSequence: uint64(header.GetHead().Sequence)})
+			return wire.EncodeControl(wire.TypeGap, &apiv1.Gap{AfterSequence: uint64(header.FirstSequence - 1), UntilSequence: uint64(header.GetHead())})
 		}),
 	} {
 		t.Run(name, func(t *testing.T) {

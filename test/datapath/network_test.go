@@ -46,8 +46,6 @@ type networkOptions struct {
 	epochLength, deadline, ticketLifetime time.Duration
 	relayCount, maxTicketsPerAccount      int
 	relayLimits                           relay.Limits
-	// storesRuns gives each relay a disk that outlasts its restarts.
-	storesRuns bool
 }
 
 type testIssuer struct {

@@ -63,7 +63,7 @@ type randomHistory struct {
 
 func newRandomHistory(t *testing.T, seed uint64) *randomHistory {
 	t.Parallel()
-	h := &randomHistory{testNetwork: newIdleNetwork(t, networkOptions{storesRuns: true}), random: rand.New(rand.NewPCG(seed, 0))}
+	h := &randomHistory{testNetwork: newIdleNetwork(t, networkOptions{}), random: rand.New(rand.NewPCG(seed, 0))}
 	h.waitForIssuers()
 	h.addSubscriber()
 	return h

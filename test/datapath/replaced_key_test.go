@@ -19,7 +19,7 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
 
-// publishFutureRun sends target one message of a run that is a year ahead, and returns its payload. The other relays first
+// publishFutureRun sends target one message of an unregistered run that is 30 s ahead, and returns its payload. The other relays first
 // learn that key is replaced. Otherwise they could fetch the run from target, and the next publisher would continue above it.
 func (n *testNetwork) publishFutureRun(key identity.PrivateKey, target *testRelay) [][]byte {
 	route, network := n.getRoute(), n.ledger.Client.NetworkID()
@@ -32,7 +32,7 @@ func (n *testNetwork) publishFutureRun(key identity.PrivateKey, target *testRela
 	require.NoError(n.t, err)
 	stream := wiretest.Stream{Key: key, Network: network, Scope: protocol.GetStreamScope(network, route), ID: n.stream}
 	stream.KeyID, stream.PayloadKey = secret.DeriveKey(stream.Scope, payloadkey.GetHour(time.Now()))
-	run := stream.StartRun(wire.Run{Generation: wire.GetMinGeneration(time.Now().AddDate(1, 0, 0)), ID: 1}, wire.Position{}, true)
+	run := stream.StartRun(wire.Run{Generation: wire.GetMinGeneration(time.Now().Add(30 * time.Second)), ID: 1}, 0, true)
 
 	certificate, err := transport.NewCertificate(key)
 	require.NoError(n.t, err)
@@ -53,15 +53,25 @@ func TestSubscriberAndRelayLeaveAFutureRunOfTheReplacedKey(t *testing.T) {
 	replacedKey := n.publisherConfig.Key
 	n.setNewPublisherKey()
 	forged := n.publishFutureRun(replacedKey, primary)
-	require.True(t, n.requireGap(subscription).IsUncertain)
+	gap := n.requireGap(subscription)
 	n.requireMessages(subscription, forged)
 	n.openPublisher()
-	payloads := n.publishBatches(2)
-
 	n.setRoutes(n.getRoute())
-	require.True(t, n.requireGap(subscription).IsRewind)
+
+	payloads := n.publishUntilAbove(gap.Through)
+	require.True(t, n.requireGap(subscription).IsUncertain)
 	n.requireMessages(subscription, payloads)
 	n.ledger.WaitUntil("the primary delivers", func() bool { return n.exchangeMessages(subscription, 1).Relay == primary.id })
+}
+
+// publishUntilAbove returns the first payload that the publisher numbers above sequence, which a subscriber's cursor makes it do.
+func (n *testNetwork) publishUntilAbove(sequence protocol.Sequence) (payloads [][]byte) {
+	n.ledger.WaitUntil("the publisher is above the subscriber", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		payloads = n.publishBatches(1)
+		return n.lastSequence > sequence
+	})
+	return payloads
 }
 
 func TestPrimaryCannotKeepANewSubscriberOnTheReplacedKey(t *testing.T) {
@@ -108,6 +118,5 @@ func TestSubscriberRepairsBatchesOfTheReplacedKeyThatItsPrimaryLacks(t *testing.
 
 	subscription := n.subscribeWith(request)
 	n.requireMessages(subscription, ofReplacedKey)
-	require.True(t, n.requireGap(subscription).IsUncertain, "a relay has restarted between the runs")
 	n.requireMessages(subscription, ofCurrentKey)
 }

@@ -9,9 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
-	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -53,14 +50,20 @@ func TestPublisherRestartsWithLedgerAndIssuersDown(t *testing.T) {
 	n.stopIssuers()
 
 	var previous subscriber.Sequence
-	for range 3 {
-		n.restartPublisher()
-		payloads := n.publishMessages(1, 8)
-		n.requireMessages(lateSubscription, payloads)
-		sequence := n.requireMessages(subscription, payloads).Sequence
+	for range 2 {
+		_ = n.publisher.Close() // A provisional run confirms nothing.
+		n.openPublisher()
+		sequence, err := n.publisher.Publish(n.ctx, n.stream, []byte("provisional"))
+		require.NoError(t, err)
 		require.Greater(t, sequence, previous)
 		previous = sequence
+		for _, reader := range []*subscriber.Subscription{subscription, lateSubscription} {
+			require.True(t, n.requireGap(reader).IsUncertain)
+			n.requireMessages(reader, [][]byte{[]byte("provisional")})
+		}
 	}
+	n.ledger.StartNode(1)
+	n.exchangeMessages(subscription, 1)
 }
 
 func TestPrimaryCannotHideTheEndOfRun(t *testing.T) {
@@ -113,24 +116,4 @@ func TestSupersededPublisherGetsError(t *testing.T) {
 	require.ErrorIs(t, errors.Join(err, superseded.Flush(n.ctx)), publisher.ErrSuperseded)
 	require.True(t, n.requireGap(subscription).IsUncertain)
 	n.requireMessages(subscription, payloads)
-}
-
-// requireRunProofAfterRestart restarts every relay, and waits until a subscriber shows one of them a valid head proof.
-func (n *testNetwork) requireRunProofAfterRestart() {
-	relays, network := slices.Collect(maps.Values(n.relays)), n.ledger.Client.NetworkID()
-	verifier := wire.NewVerifier(network, protocol.GetStreamScope(network, n.getRoute()), n.stream, n.publisherConfig.Key.Public(), identity.PublicKey{})
-	n.restartRelays(relays...)
-	n.ledger.WaitUntil("a Subscribe has a head proof", func() bool {
-		return slices.ContainsFunc(relays, func(restarted *testRelay) bool {
-			header, err := verifier.VerifyProof(restarted.lastSubscribe.Load().GetHeadProof())
-			return err == nil && header.GetRun().Generation == wire.GetGeneration(n.lastSequence)
-		})
-	})
-}
-
-func TestSubscriberShowsRestartedRelaysTheHighestRun(t *testing.T) {
-	n := startNetwork(t, networkOptions{})
-	subscription, _ := n.subscribe()
-	n.requireRunProofAfterRestart()
-	n.exchangeMessages(subscription, 2)
 }

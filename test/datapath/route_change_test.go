@@ -117,9 +117,7 @@ func TestPublisherStartsAfterTwoKeyReplacementsInARow(t *testing.T) {
 		n.setRoutes(n.getRoute())
 	}
 	n.openPublisher()
-	payloads := n.publishBatches(2)
-	require.True(t, n.requireGap(subscription).IsUncertain)
-	n.requireMessages(subscription, payloads)
+	n.exchangeMessages(subscription, 2)
 }
 
 func TestRelayThatReturnsAfterTwoKeyReplacementsGetsThePublishersBatches(t *testing.T) {

@@ -22,8 +22,8 @@ import (
 type object = map[string]any
 
 // The vectors are also the reference for implementations in other languages.
-func TestWireMatchesVersion2Vectors(t *testing.T) {
-	const path, sponsorID, streamName = "testdata/wire-v2.json", 4, "quotes/é"
+func TestWireMatchesVersion3Vectors(t *testing.T) {
+	const path, sponsorID, streamName = "testdata/wire-v3.json", 4, "quotes/é"
 	publisherSeed, serviceSeed, publishTime := [32]byte{1}, [32]byte{2}, time.UnixMicro(1_800_000_000_123_456)
 	stream := wiretest.Stream{Key: identity.NewKeyFromSeed(publisherSeed), Network: protocol.NetworkID{3}, ID: 5}
 	stream.Scope = protocol.NewStreamScope(stream.Network, sponsorID, stream.ID, streamName)
@@ -32,10 +32,12 @@ func TestWireMatchesVersion2Vectors(t *testing.T) {
 	stream.KeyID, stream.PayloadKey = secret.DeriveKey(stream.Scope, payloadkey.GetHour(publishTime))
 
 	frames := map[string]wire.Frame{}
-	run := stream.StartRun(wire.Run{Generation: wire.GetMinGeneration(publishTime), ID: 0xf1f2f3f4f5f6f7f8}, wire.Position{}, true)
-	frames["claim"] = run.SignHeartbeat(publishTime)
+	run := stream.StartRun(wire.Run{Generation: wire.GetMinGeneration(publishTime), ID: 0xf1f2f3f4f5f6f7f8}, 0, true)
+	frames["first_heartbeat"] = run.SignHeartbeat(publishTime)
 	frames["first_batch"] = run.SignMessages(publishTime, wire.Message{Subject: "eq.AAPL", Payload: []byte("189.5")}, wire.Message{}, wire.Message{Subject: "fx.€", Payload: make([]byte, 258)})
+	run.SetFlags(true, false)
 	frames["second_batch"] = run.SignPayloads(publishTime, "second")
+	run.SetFlags(false, true)
 	frames["heartbeat"] = run.SignHeartbeat(publishTime)
 	frames["run_end"] = run.SignRunEnd(publishTime)
 	frames["after_restart"] = run.StartNextRun(false).SignPayloads(publishTime, "next")
@@ -51,10 +53,6 @@ func TestWireMatchesVersion2Vectors(t *testing.T) {
 	}, "", "  ")
 	require.NoError(t, err)
 	requireJSONFixture(t, path, actual)
-}
-
-func describePosition(position wire.Position) object {
-	return object{"sequence": fmt.Sprint(position.Sequence), "run_id": fmt.Sprint(position.RunID)}
 }
 
 func describeFrames(t *testing.T, stream wiretest.Stream, frames map[string]wire.Frame) object {
@@ -73,8 +71,9 @@ func describeFrames(t *testing.T, stream wiretest.Stream, frames map[string]wire
 		described[name] = object{
 			"frame": hex.EncodeToString(frame), "head_proof": hex.EncodeToString(wire.NewHeadProof(frame)), "type": header.Type,
 			"run_id": fmt.Sprint(header.RunID), "generation": fmt.Sprint(header.GetRun().Generation), "batch_number": header.BatchNumber,
-			"first_sequence": fmt.Sprint(header.FirstSequence), "previous": describePosition(header.Previous),
-			"is_previous_uncertain": header.IsPreviousUncertain, "published_at_micros": fmt.Sprint(header.PublishedAtMicros), "messages": messages,
+			"first_sequence": fmt.Sprint(header.FirstSequence), "previous": fmt.Sprint(header.Previous),
+			"uncertain_before": fmt.Sprint(header.UncertainBefore), "is_overlapping": header.IsOverlapping, "is_provisional": header.IsProvisional,
+			"published_at_micros": fmt.Sprint(header.PublishedAtMicros), "messages": messages,
 		}
 	}
 	return described
@@ -93,8 +92,9 @@ func describeInvalidFrames(t *testing.T, stream wiretest.Stream, publishTime tim
 		"altered_type":       alteredType,
 		"other_scope":        otherScope.StartFirstRun().SignHeartbeat(publishTime),
 		"other_stream":       otherStream.StartFirstRun().SignHeartbeat(publishTime),
-		"low_generation":     stream.StartRun(wire.Run{Generation: wire.MinGeneration - 1, ID: 1}, wire.Position{}, true).SignHeartbeat(publishTime),
-		"later_previous":     stream.StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, wire.Position{Sequence: 1 << 60}, false).SignHeartbeat(publishTime),
+		"low_generation":     stream.StartRun(wire.Run{Generation: wire.MinGeneration - 1, ID: 1}, 0, true).SignHeartbeat(publishTime),
+		"later_uncertainty":  wire.NewSigner(wire.SignerConfig{Key: stream.Key, Network: stream.Network, Scope: stream.Scope, Stream: stream.ID, Run: wire.Run{Generation: wire.MinGeneration, ID: 1}, UncertainBefore: wire.MinGeneration + 1}).SignHeartbeat(publishTime),
+		"later_previous":     stream.StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, 1<<60, false).SignHeartbeat(publishTime),
 	} {
 		_, err := stream.NewVerifier().VerifyFrame(frame)
 		require.Error(t, err, name)
@@ -106,36 +106,33 @@ func describeInvalidFrames(t *testing.T, stream wiretest.Stream, publishTime tim
 func describeContinuity(t *testing.T, frames map[string]wire.Frame) (described []object) {
 	first, err := frames["first_batch"].DecodeHeader()
 	require.NoError(t, err)
-	base, runID := first.FirstSequence-1, first.RunID
+	base := first.FirstSequence - 1
 	for _, row := range []struct {
 		frame    string
 		sequence protocol.Sequence
-		runID    wire.RunID
 		expected wire.Continuity
 	}{
-		{"claim", 0, 0, wire.Contiguous},
-		{"claim", base + 3, runID, wire.Stale},
-		{"first_batch", 0, 0, wire.Contiguous},
-		{"first_batch", 1_800_000_000_000_000, 0, wire.Uncertain},
-		{"first_batch", base + 2, 0, wire.Contiguous},
-		{"first_batch", base + 2, runID + 1, wire.Uncertain},
-		{"first_batch", base + 3, runID, wire.Stale},
-		{"second_batch", 0, 0, wire.Missing},
-		{"second_batch", base + 3, runID, wire.Contiguous},
-		{"heartbeat", base + 3, runID, wire.Missing},
-		{"run_end", base + 4, runID, wire.Contiguous},
-		{"after_restart", base + 3, runID, wire.Missing},
-		{"after_restart", base + 4, runID, wire.Contiguous},
-		{"after_restart", base + 4, runID + 1, wire.Uncertain},
-		{"after_restart", base + 5, runID, wire.Uncertain},
-		{"after_crash", base + 3, runID, wire.Missing},
-		{"after_crash", base + 4, runID, wire.Uncertain},
+		{"first_heartbeat", 0, wire.Uncertain},
+		{"first_heartbeat", base + 3, wire.Stale},
+		{"first_batch", 0, wire.Uncertain},
+		{"first_batch", 1_800_000_000_000_000, wire.Uncertain},
+		{"first_batch", base + 2, wire.Contiguous},
+		{"first_batch", base + 3, wire.Stale},
+		{"second_batch", 0, wire.Missing},
+		{"second_batch", base + 3, wire.Contiguous},
+		{"heartbeat", base + 3, wire.Missing},
+		{"run_end", base + 4, wire.Contiguous},
+		{"after_restart", base + 3, wire.Missing},
+		{"after_restart", base + 4, wire.Contiguous},
+		{"after_restart", base + 5, wire.Uncertain},
+		{"after_crash", base + 3, wire.Missing},
+		{"after_crash", base + 4, wire.Uncertain},
 	} {
 		header, err := frames[row.frame].DecodeHeader()
 		require.NoError(t, err)
-		head := wire.Position{Sequence: row.sequence, RunID: row.runID}
+		head := row.sequence
 		require.Equal(t, row.expected, header.Classify(head), "%+v", row)
-		described = append(described, object{"frame": row.frame, "head": describePosition(head), "expected": row.expected.String()})
+		described = append(described, object{"frame": row.frame, "head": fmt.Sprint(head), "expected": row.expected.String()})
 	}
 	return described
 }

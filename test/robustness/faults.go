@@ -11,22 +11,14 @@ import (
 )
 
 // injectFaults runs the scenario and the ledger's episodes and, at the same time, the faults of relays, publishers and
-// the sponsor. The subscribers cannot connect to the first release, so an upgrade precedes the data path's faults.
+// the sponsor. The subscribers cannot connect to an earlier release, so an upgrade precedes the data path's faults.
 func (r *run) injectFaults(ctx context.Context, episodes []episode) error {
 	ledger := &ledgerInjector{run: r, random: r.newRandom("ledger faults", 0), damageCount: int(r.seed % 4)}
-	if r.scenario == scenarioUpgrade {
+	if r.history.IsUpgraded {
 		if err := ledger.upgradeLedger(ctx); err != nil {
 			return err
 		}
 		if err := errors.Join(r.upgradeDataPath(ctx), r.startTraffic(ctx)); err != nil {
-			return err
-		}
-	}
-	if r.scenario == scenarioLiveUpgrade {
-		if err := ledger.upgradeLedger(ctx); err != nil {
-			return err
-		}
-		if err := errors.Join(r.upgradeDataPath(ctx), r.upgradePublishers(ctx)); err != nil {
 			return err
 		}
 	}

@@ -28,9 +28,9 @@ func main() {
 	base := options{hasIsolatedFaults: true}
 	flag.StringVar(&base.binary, "binary", "bin/streamjury", "the program under test")
 	flag.StringVar(&base.oldBinary, "old-binary", "out/first-release/streamjury", "the first release, from which the scenario upgrade starts")
-	flag.StringVar(&base.secondBinary, "second-binary", "out/second-release/streamjury", "the second release, from which the scenario live_upgrade starts")
+	flag.StringVar(&base.secondBinary, "second-binary", "out/second-release/streamjury", "the second release, from which the scenario second_upgrade starts")
 	flag.StringVar(&base.clockBinary, "clock-binary", "out/clock/streamjury", "the program under test, built with the overlay of command clockoverlay")
-	flag.StringVar((*string)(&base.scenario), "scenario", "", "plain, growth, upgrade or live_upgrade; by default the seed modulo 4 selects one")
+	flag.StringVar((*string)(&base.scenario), "scenario", "", "plain, growth, upgrade or second_upgrade; by default the seed modulo 4 selects one")
 	flag.Uint64Var(&base.seed, "seed", 0, "seed of the first network; each further network adds 1; 0 selects a random seed")
 	flag.DurationVar(&base.epoch, "epoch", 10*time.Second, "length of an epoch")
 	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is "+formatEpisodeNames())

@@ -18,8 +18,8 @@ const (
 	scenarioPlain   scenario = "plain"
 	scenarioGrowth  scenario = "growth"
 	scenarioUpgrade scenario = "upgrade"
-	// scenarioLiveUpgrade starts from the second release, whose wire version lets the streams flow throughout.
-	scenarioLiveUpgrade scenario = "live_upgrade"
+	// scenarioSecondUpgrade starts from the second release.
+	scenarioSecondUpgrade scenario = "second_upgrade"
 
 	founderCount = 3
 	maxNodeCount = 7
@@ -27,7 +27,7 @@ const (
 	upgradeEpochCount = 12
 )
 
-var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioLiveUpgrade}
+var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioSecondUpgrade}
 
 // growLedger grows three founders to seven members, wipes the founders, rolls them back to the time when they were the
 // whole ledger, and removes two members.
@@ -123,19 +123,4 @@ func (r *run) upgradeDataPath(ctx context.Context) error {
 	group.Wait()
 	r.sponsor.Binary = r.binary
 	return errors.Join(append(errs, r.registerServices(), r.restartSponsor(ctx, 0))...)
-}
-
-// upgradePublishers restarts each publisher on the new release.
-func (r *run) upgradePublishers(ctx context.Context) error {
-	f := &streamInjector{run: r}
-	for _, s := range r.streams {
-		end := r.startFault("publisher upgrade", s.source.StreamName)
-		s.publisher.Binary = r.binary
-		err := f.restartPublisher(ctx, s)
-		end()
-		if err := errors.Join(err, r.waitForCurrentRun(ctx, s)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -43,7 +43,7 @@ type relayNode struct {
 // startNetwork starts the ledger, the relays and the sponsor's daemon as the guides describe.
 func (r *run) startNetwork(ctx context.Context) error {
 	r.history = history.History{
-		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: r.scenario == scenarioUpgrade || r.scenario == scenarioLiveUpgrade, DeadRelayID: deadRelayID,
+		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: r.scenario == scenarioUpgrade || r.scenario == scenarioSecondUpgrade, DeadRelayID: deadRelayID,
 		InitialValues: map[int][]uint64{}, InitialStakes: map[uint32]uint64{},
 	}
 	r.hasRules2.Store(r.scenario != scenarioUpgrade)
@@ -182,7 +182,7 @@ func (r *run) selectInitialBinary(binary string) string {
 	switch r.scenario {
 	case scenarioUpgrade:
 		return r.oldBinary
-	case scenarioLiveUpgrade:
+	case scenarioSecondUpgrade:
 		return r.secondBinary
 	default:
 		return binary

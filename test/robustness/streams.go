@@ -74,9 +74,6 @@ func (r *run) launchNetwork(ctx context.Context) error {
 			standby:           r.NewProcess("publisher-"+name+"-b", "publish", name, "--timeout", recoveryTimeout.String()),
 		}
 		s.standby.Binary = r.clockBinary
-		if r.scenario == scenarioLiveUpgrade {
-			s.publisher.Binary = r.secondBinary
-		}
 		s.setPublisherKey("publisher.key")
 		r.streams = append(r.streams, s)
 	}
@@ -92,7 +89,7 @@ func (r *run) launchNetwork(ctx context.Context) error {
 	); err != nil {
 		return err
 	}
-	if r.scenario != scenarioUpgrade {
+	if !r.history.IsUpgraded {
 		if err := r.startTraffic(ctx); err != nil {
 			return err
 		}

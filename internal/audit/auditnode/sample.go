@@ -29,8 +29,6 @@ type sampleRun struct {
 	sendEvent  eventSender
 	// pendingLookupCount counts the dials of the target that wait for a name server.
 	pendingLookupCount atomic.Int32
-	// runProof is what a subscriber shows on each link that it opens after its first frame.
-	runProof atomic.Pointer[wire.HeadProof]
 }
 
 type linkEvent struct {
@@ -100,9 +98,9 @@ func (r *sampleRun) showNextTicket(ctx context.Context) {
 // then forge frames that the target lacks.
 func newVerifier(network protocol.NetworkID, route *apiv1.StreamRoute, isControl bool) *wire.Verifier {
 	if isControl {
-		return wire.NewRouteVerifier(network, route, nil)
+		return wire.NewRouteVerifier(network, route).WithoutFormerKeys()
 	}
-	return wire.NewRouteVerifier(network, route, route.GetPreviousPublisherKey())
+	return wire.NewRouteVerifier(network, route)
 }
 
 func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkAction) {
@@ -144,24 +142,17 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
 	receipt, openedAt := &apiv1.Receipt{RelayId: relay.GetRelayId(), Websocket: useWebSocket}, time.Now()
 	limiter := newFrameLimiter(r.clock.latest.Add(-max(r.auditor.epochLength/4, time.Minute)))
-	var runProof wire.HeadProof
-	if shown := r.runProof.Load(); shown != nil {
-		runProof = *shown
-	}
 	if isTarget {
 		ctx = transport.CountPendingLookups(ctx, &r.pendingLookupCount)
 	}
 	return relaylink.Open(ctx, relaylink.Config{
 		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: useWebSocket, Network: network,
-		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier, RunProof: runProof,
+		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier,
 		HandleEvent: func(event subscribercore.LinkEvent) {
-			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))
+			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead()))
 			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
 				receipt.ReceivedCount++
 				r.auditor.meter.addMessages(kindDelivery, event.Header.MessageCount)
-			}
-			if event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && r.runProof.Load() == nil {
-				r.runProof.Store(new(wire.NewHeadProof(event.Frame)))
 			}
 			event.Frame = nil
 			select {

@@ -20,7 +20,8 @@ import (
 
 func TestControlCannotUseAReplacedPublisherKey(t *testing.T) {
 	network, replacedKey := protocol.NetworkID{1}, identity.GenerateKey()
-	route := &apiv1.StreamRoute{StreamId: 1, PublisherKey: identity.GenerateKey().Public().Bytes(), PreviousPublisherKey: replacedKey.Public().Bytes()}
+	route := &apiv1.StreamRoute{StreamId: 1, PublisherKey: identity.GenerateKey().Public().Bytes()}
+	route.FormerPublishers = []*apiv1.FormerPublisher{{Key: replacedKey.Public().Bytes(), LastGeneration: uint64(wire.MinGeneration)}}
 	frame := wiretest.Stream{Key: replacedKey, Network: network, Scope: protocol.GetStreamScope(network, route), ID: 1}.StartFirstRun().SignPayloads(time.Now(), "forged")
 	_, err := newVerifier(network, route, false).VerifyFrame(frame)
 	require.NoError(t, err)

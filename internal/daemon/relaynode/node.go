@@ -2,7 +2,6 @@ package relaynode
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,11 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit/auditnode"
 	"github.com/streamjury/streamjury/internal/ledger/view"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
@@ -34,8 +31,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer config.Listener.Close()
 	node := &Node{address: newAddressCheck(config)}
-	cachePath, runFilePath := config.migrateDataDirectory()
-	if err := node.connectLedger(ctx, config, cachePath); err != nil {
+	if err := node.connectLedger(ctx, config); err != nil {
 		return err
 	}
 	defer node.Client.Close()
@@ -50,7 +46,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
-		RunFile: runFilePath, RunDigestPath: config.getRunDigestPath(), GetRoute: node.getOpenRoute, GetStream: node.findStream,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -68,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	return tasks.Wait()
 }
 
-func (n *Node) connectLedger(ctx context.Context, config Config, cachePath string) error {
+func (n *Node) connectLedger(ctx context.Context, config Config) error {
 	if config.DataDirectory != "" {
 		if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 			return fmt.Errorf("create DataDirectory: %w", err)
@@ -83,26 +78,11 @@ func (n *Node) connectLedger(ctx context.Context, config Config, cachePath strin
 		return err
 	}
 	n.View = view.New(view.Config{
-		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath,
+		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: config.migrateViewCache(),
 		IsAvailable: func() bool { return n.address.confirmAddress(ctx) }, Now: config.Now, Logger: config.Logger,
 	})
 	n.address.view = n.View
 	return nil
-}
-
-// getOpenRoute returns nil for a stream that is closed or unknown.
-func (n *Node) getOpenRoute(ctx context.Context, id protocol.StreamID) (route *apiv1.StreamRoute, err error) {
-	if route, err = n.Client.GetStreamRoute(ctx, id); errors.Is(err, client.ErrNotFound) {
-		err = nil
-	}
-	return route, err
-}
-
-func (n *Node) findStream(ctx context.Context, id protocol.StreamID) (record *apiv1.Stream, err error) {
-	if record, err = n.Client.GetStream(ctx, id); errors.Is(err, client.ErrNotFound) {
-		err = nil
-	}
-	return record, err
 }
 
 // followLedger passes route changes to the forwarder and logs changes of the relay's standing.
@@ -111,12 +91,9 @@ func (n *Node) followLedger(ctx context.Context, config Config) {
 	standing := standingLog{logger: config.Logger, getStatistics: n.Server.GetStatistics, getCase: n.Client.GetCase}
 	defer standing.queries.Wait()
 	for snapshot := range n.View.Follow(ctx) {
-		if changed, removed := snapshot.DiffRoutes(previous); snapshot.IsCached() {
-			n.Server.SetCachedRoutes(slices.Collect(maps.Values(snapshot.Routes)))
-		} else if previous == nil || previous.IsCached() || len(changed)+len(removed) > 0 {
+		if changed, removed := snapshot.DiffRoutes(previous); previous == nil || len(changed)+len(removed) > 0 {
 			n.Server.SetRoutes(slices.Collect(maps.Values(snapshot.Routes)))
 		}
-		n.Server.SetLedgerTime(protocol.Timestamp(snapshot.Status.GetTimeMs()))
 		standing.logChanges(ctx, snapshot)
 		if previous == nil && config.OnReady != nil {
 			config.OnReady(n)

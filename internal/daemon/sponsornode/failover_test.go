@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
@@ -129,7 +130,7 @@ func TestOnlyTheKeyHolderRenewsWithAnotherAccount(t *testing.T) {
 	require.NoError(t, err)
 	home := issuerclient.Issuer{Address: n.addresses[1], Trust: issuerclient.Trust{SponsorKey: n.sponsor.Key.Public()}}
 	_, err = issuerclient.Call(n.NewContext(), n.pool, home, apiv1connect.IssuerServiceClient.IssueTicket, &apiv1.IssueTicketRequest{
-		StreamName: "quotes", Token: token, WireVersion: 2, SubscriberKey: first.Ticket.SubscriberKey, PreviousTicket: first.Ticket, ReleaseSignature: first.Ticket.Signature,
+		StreamName: "quotes", Token: token, WireVersion: ticket.WireVersion, SubscriberKey: first.Ticket.SubscriberKey, PreviousTicket: first.Ticket, ReleaseSignature: first.Ticket.Signature,
 	})
 	require.ErrorContains(t, err, "another account")
 	n.stopIssuer[0]()

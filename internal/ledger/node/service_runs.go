@@ -17,8 +17,8 @@ func (s *service) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsReque
 		return nil, newError(connect.CodeInvalidArgument, "stream_ids has %d elements, limit is %d", count, runlog.MaxBatchSize)
 	}
 	return queryState(ctx, s, func(ledger *state.State) (*apiv1.GetRunLogsResponse, error) {
-		if version := ledger.GetRulesVersion(); version < state.RunsRulesVersion {
-			return nil, newError(connect.CodeFailedPrecondition, "publishers need ledger rules %d, and the network has rules %d: the admin must activate them", state.RunsRulesVersion, version)
+		if version := ledger.GetRulesVersion(); version < runlog.RulesVersion {
+			return nil, newError(connect.CodeFailedPrecondition, "publishers need ledger rules %d, and the network has rules %d: the admin must activate them", runlog.RulesVersion, version)
 		}
 		response := &apiv1.GetRunLogsResponse{TimeMs: int64(ledger.GetTime())}
 		for _, id := range request.GetStreamIds() {

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// RunsRulesVersion is the first version of the rules that has run logs.
-	RunsRulesVersion = 4
 	// minOfflineMs outlasts an election of the ledger's leader, and maxOfflineMs is 30 days.
 	minOfflineMs = 5_000
 	maxOfflineMs = 30 * 24 * 3600 * 1000
@@ -22,7 +20,7 @@ const (
 	maxEndsPerUpdate = 2
 )
 
-func (s *State) hasRunLogs() bool { return s.rules.version >= RunsRulesVersion }
+func (s *State) hasRunLogs() bool { return s.rules.version >= runlog.RulesVersion }
 
 func validateRunUpdates(updates []*apiv1.RunUpdate) error {
 	if err := checkBatchSize("updates", len(updates)); err != nil {

@@ -8,15 +8,28 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
-const grantKeysDomain identity.Domain = "grant-keys"
+const grantKeysDomain identity.Domain = "grant-keys.3"
 
 // SignGrantKeys sets grant.KeysSignature, which web/subscriber verifies. The signed payload is the ticket's payload
-// (80) | time (8) | and, for each key and the endorsement, length (4) | bytes, with big-endian integers.
+// (80) | time (8) | and, for each key and the endorsement, length (4) | bytes. Each former publisher follows as
+// key length (4) | key | last generation (8), after their count (4), and then the last run as ID (8) | has an end (1) |
+// last sequence (8) | uncertain before (8). Integers are big-endian.
 func (s Stream) SignGrantKeys(serviceKey identity.PrivateKey, grant *apiv1.Grant) {
 	route, payload := grant.GetRoute(), binary.BigEndian.AppendUint64(s.encodeTicket(grant.GetTicket()), uint64(grant.GetTimeMs()))
-	for _, field := range [][]byte{route.GetPublisherKey(), route.GetPreviousPublisherKey(), route.GetSponsorKey(), route.GetServiceKeyEndorsement()} {
+	for _, field := range [][]byte{route.GetPublisherKey(), route.GetSponsorKey(), route.GetServiceKeyEndorsement()} {
 		payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(field))), field...)
 	}
+	payload = binary.BigEndian.AppendUint32(payload, uint32(len(route.GetFormerPublishers())))
+	for _, former := range route.GetFormerPublishers() {
+		payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(former.GetKey()))), former.GetKey()...)
+		payload = binary.BigEndian.AppendUint64(payload, former.GetLastGeneration())
+	}
+	end, hasEnd := route.GetLastRun().GetEnd(), byte(0)
+	if end != nil {
+		hasEnd = 1
+	}
+	payload = append(binary.BigEndian.AppendUint64(payload, route.GetLastRun().GetId()), hasEnd)
+	payload = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(payload, end.GetLastSequence()), end.GetUncertainBefore())
 	grant.KeysSignature = serviceKey.Sign(grantKeysDomain, s.Network, payload)
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // WireVersion is the version of the data path that tickets admit to.
-const WireVersion = 2
+const WireVersion = 3
 
 const (
 	ticketDomain  identity.Domain = "ticket.2"

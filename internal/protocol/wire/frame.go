@@ -10,8 +10,8 @@ import (
 	"fmt"
 )
 
-// ProtocolName is the ALPN protocol name and WebSocket subprotocol of version 2 of the data path.
-const ProtocolName = "streamjury.2"
+// ProtocolName is the ALPN protocol name and WebSocket subprotocol of version 3 of the data path.
+const ProtocolName = "streamjury.3"
 
 // ClientKeyProtocolName is offered in ALPN, beside ProtocolName, by a client that has a certificate to present.
 const ClientKeyProtocolName = "streamjury.key"
@@ -37,8 +37,6 @@ const (
 	MaxStreamsPerAttach = 1000
 	// MaxPendingRepairs bounds the unanswered Repair frames of one connection.
 	MaxPendingRepairs = 64
-	// MaxBranchCount bounds the branches that a relay keeps, and so the proofs that a subscriber verifies after each reconnection.
-	MaxBranchCount = 16
 )
 
 // FrameType selects the encoding of a frame's body.
@@ -69,7 +67,6 @@ const (
 	TypeRepairData
 	TypeRepairEnd
 	TypeGap
-	TypeProofExchange
 
 	typeLimit
 )

@@ -19,32 +19,28 @@ const (
 	firstSequenceOffset = batchNumberOffset + 4
 	messageCountOffset  = firstSequenceOffset + 8
 	previousOffset      = messageCountOffset + 2
-	previousRunIDOffset = previousOffset + 8
-	flagsOffset         = previousRunIDOffset + 8
+	uncertaintyOffset   = previousOffset + 8
+	flagsOffset         = uncertaintyOffset + 8
 	timeOffset          = flagsOffset + 1
 	keyIDOffset         = timeOffset + 8
 	ciphertextOffset    = keyIDOffset + 8
 )
 
 const (
-	previousUncertainFlag = 1
-	// claimKeyID marks a Heartbeat as a claim. Receivers of wire version 2 accept any key ID in a frame without messages.
-	claimKeyID payloadkey.ID = 1
-	// rateScale is the key ID of a RunEnd that states one message per epoch.
-	rateScale = 1024
-	// The first byte of the key ID of a Heartbeat or RunEnd is a relay count, and statementMask selects the other seven.
-	relayCountShift               = 56
-	statementMask   payloadkey.ID = 1<<relayCountShift - 1
+	overlappingFlag = 1 << iota
+	provisionalFlag
+	flagLimit
 )
 
 // Header is the clear, signed part of a Batch, Heartbeat or RunEnd frame. A Heartbeat or RunEnd is a batch without
 // messages: its BatchNumber and FirstSequence are those that the run's next batch would have.
 type Header struct {
 	Type FrameType
-	// IsPreviousUncertain means that an earlier run did not end cleanly, so messages above Previous may exist.
-	// Only frames with BatchNumber 1 can have it.
-	IsPreviousUncertain bool
-	// HasReplacedKey is not encoded. A Verifier sets it when the stream's previous publisher key signed the frame.
+	// IsOverlapping means that an earlier run may still get new messages confirmed.
+	IsOverlapping bool
+	// IsProvisional means that the ledger has not registered the generation, which another run may therefore use too.
+	IsProvisional bool
+	// HasReplacedKey is not encoded. A Verifier sets it when a former publisher key signed the frame.
 	HasReplacedKey bool
 	Stream         protocol.StreamID
 	RunID          RunID
@@ -53,36 +49,25 @@ type Header struct {
 	FirstSequence protocol.Sequence
 	MessageCount  int
 	// Previous is the last message before this frame that the publisher knows of, in this run or an earlier one.
-	Previous Position
+	Previous protocol.Sequence
+	// UncertainBefore, unless 0, means that runs below this generation may have messages above Previous. Only frames with
+	// BatchNumber 1 can have it.
+	UncertainBefore Generation
 	// PublishedAtMicros is network time in Unix microseconds.
 	PublishedAtMicros int64
-	// KeyID names a payload key only in a Batch.
+	// KeyID names the payload key of a Batch, and is otherwise 0.
 	KeyID payloadkey.ID
 }
 
 // GetRun returns the run that signed the frame.
 func (h Header) GetRun() Run { return Run{Generation: GetGeneration(h.FirstSequence), ID: h.RunID} }
 
-// IsClaim reports whether the frame was signed before a majority of the relays had left every earlier run.
-func (h Header) IsClaim() bool { return h.Type == TypeHeartbeat && h.KeyID&statementMask == claimKeyID }
-
-// GetRate returns the stream's recent messages per epoch that a RunEnd states, and otherwise 0.
-func (h Header) GetRate() float64 {
-	if h.Type != TypeRunEnd {
-		return 0
-	}
-	return float64(h.KeyID&statementMask) / rateScale
-}
-
-// GetRelayCount returns the size of the publisher's route that a Heartbeat or RunEnd states. It is 0 for the second release.
-func (h Header) GetRelayCount() int { return int(h.KeyID >> relayCountShift) }
-
 // GetHead returns the stream's last message as of this frame.
-func (h Header) GetHead() Position {
+func (h Header) GetHead() protocol.Sequence {
 	if h.MessageCount == 0 {
 		return h.Previous
 	}
-	return Position{Sequence: h.GetNextSequence() - 1, RunID: h.RunID}
+	return h.GetNextSequence() - 1
 }
 
 // GetNextSequence returns the sequence number of the run's next message after this frame.
@@ -100,12 +85,6 @@ func (h Header) IsAfter(other Header) bool {
 		cmp.Compare(h.Type, other.Type),
 		cmp.Compare(h.PublishedAtMicros, other.PublishedAtMicros),
 	) > 0
-}
-
-// Revokes reports whether h shows that other belongs to no run of the stream: a replaced key signed it in a generation
-// that is not below one of the current key.
-func (h Header) Revokes(other Header) bool {
-	return other.HasReplacedKey && !h.HasReplacedKey && h.RunID != 0 && h.GetRun() != other.GetRun() && h.GetRun().Generation <= other.GetRun().Generation
 }
 
 // Continuity is the relation of a signed frame to a receiver's head.
@@ -127,28 +106,19 @@ func (c Continuity) String() string {
 }
 
 // Classify compares the frame with head, the last message that a receiver has.
-func (h Header) Classify(head Position) Continuity {
+func (h Header) Classify(head protocol.Sequence) Continuity {
 	switch {
-	case head.Sequence >= h.GetNextSequence(), h.MessageCount > 0 && head.Sequence == h.GetHead().Sequence:
+	case head >= h.GetNextSequence(), h.MessageCount > 0 && head == h.GetHead():
 		return Stale
-	case head.Sequence >= h.FirstSequence:
-		return classifyRun(head, h.RunID)
-	case head.Sequence < h.Previous.Sequence:
-		return Missing
-	case head.Sequence == 0:
+	case head >= h.FirstSequence:
 		return Contiguous
-	case head.Sequence > h.Previous.Sequence, h.IsPreviousUncertain:
+	case head < h.Previous:
+		return Missing
+	case head > h.Previous, h.UncertainBefore != 0:
 		return Uncertain
 	default:
-		return classifyRun(head, h.Previous.RunID)
-	}
-}
-
-func classifyRun(head Position, expected RunID) Continuity {
-	if head.RunID == 0 || head.RunID == expected {
 		return Contiguous
 	}
-	return Uncertain
 }
 
 // DecodeHeader decodes a Batch, Heartbeat or RunEnd frame without verifying its signature.
@@ -174,21 +144,20 @@ func decodeFields(frame Frame) (Header, error) {
 	}
 	body := frame.Body()
 	header := Header{
-		Type:          frame.Type(),
-		Stream:        protocol.StreamID(binary.BigEndian.Uint32(body[streamOffset:])),
-		RunID:         RunID(binary.BigEndian.Uint64(body[runIDOffset:])),
-		BatchNumber:   binary.BigEndian.Uint32(body[batchNumberOffset:]),
-		FirstSequence: protocol.Sequence(binary.BigEndian.Uint64(body[firstSequenceOffset:])),
-		MessageCount:  int(binary.BigEndian.Uint16(body[messageCountOffset:])),
-		Previous: Position{
-			Sequence: protocol.Sequence(binary.BigEndian.Uint64(body[previousOffset:])),
-			RunID:    RunID(binary.BigEndian.Uint64(body[previousRunIDOffset:])),
-		},
-		IsPreviousUncertain: body[flagsOffset] == previousUncertainFlag,
-		PublishedAtMicros:   int64(binary.BigEndian.Uint64(body[timeOffset:])),
-		KeyID:               payloadkey.ID(binary.BigEndian.Uint64(body[keyIDOffset:])),
+		Type:              frame.Type(),
+		Stream:            protocol.StreamID(binary.BigEndian.Uint32(body[streamOffset:])),
+		RunID:             RunID(binary.BigEndian.Uint64(body[runIDOffset:])),
+		BatchNumber:       binary.BigEndian.Uint32(body[batchNumberOffset:]),
+		FirstSequence:     protocol.Sequence(binary.BigEndian.Uint64(body[firstSequenceOffset:])),
+		MessageCount:      int(binary.BigEndian.Uint16(body[messageCountOffset:])),
+		Previous:          protocol.Sequence(binary.BigEndian.Uint64(body[previousOffset:])),
+		UncertainBefore:   Generation(binary.BigEndian.Uint64(body[uncertaintyOffset:])),
+		IsOverlapping:     body[flagsOffset]&overlappingFlag != 0,
+		IsProvisional:     body[flagsOffset]&provisionalFlag != 0,
+		PublishedAtMicros: int64(binary.BigEndian.Uint64(body[timeOffset:])),
+		KeyID:             payloadkey.ID(binary.BigEndian.Uint64(body[keyIDOffset:])),
 	}
-	if body[flagsOffset] > previousUncertainFlag || !header.isConsistent() {
+	if body[flagsOffset] >= flagLimit || !header.isConsistent() {
 		return Header{}, fmt.Errorf("%w: inconsistent header %+v with flags %d", ErrMalformedFrame, header, body[flagsOffset])
 	}
 	return header, nil
@@ -202,9 +171,9 @@ func (h Header) isConsistent() bool {
 		return false
 	}
 	if h.BatchNumber == 1 {
-		return index == 1 && GetGeneration(h.Previous.Sequence) < generation
+		return index == 1 && GetGeneration(h.Previous) < generation && h.UncertainBefore <= generation
 	}
-	return h.Previous == Position{Sequence: h.FirstSequence - 1, RunID: h.RunID} && !h.IsPreviousUncertain
+	return h.Previous == h.FirstSequence-1 && h.UncertainBefore == 0
 }
 
 func (h Header) encodeFields(body []byte) {
@@ -213,10 +182,13 @@ func (h Header) encodeFields(body []byte) {
 	binary.BigEndian.PutUint32(body[batchNumberOffset:], h.BatchNumber)
 	binary.BigEndian.PutUint64(body[firstSequenceOffset:], uint64(h.FirstSequence))
 	binary.BigEndian.PutUint16(body[messageCountOffset:], uint16(h.MessageCount))
-	binary.BigEndian.PutUint64(body[previousOffset:], uint64(h.Previous.Sequence))
-	binary.BigEndian.PutUint64(body[previousRunIDOffset:], uint64(h.Previous.RunID))
-	if h.IsPreviousUncertain {
-		body[flagsOffset] = previousUncertainFlag
+	binary.BigEndian.PutUint64(body[previousOffset:], uint64(h.Previous))
+	binary.BigEndian.PutUint64(body[uncertaintyOffset:], uint64(h.UncertainBefore))
+	if h.IsOverlapping {
+		body[flagsOffset] |= overlappingFlag
+	}
+	if h.IsProvisional {
+		body[flagsOffset] |= provisionalFlag
 	}
 	binary.BigEndian.PutUint64(body[timeOffset:], uint64(h.PublishedAtMicros))
 	binary.BigEndian.PutUint64(body[keyIDOffset:], uint64(h.KeyID))

@@ -54,7 +54,7 @@ func (v *SharedVerifier) VerifyProof(proof HeadProof) (Header, error) {
 		return proof.DecodeHeader()
 	}
 	header, err := v.verifier.VerifyProof(bytes.Clone(proof))     // The copy keeps the proof of a known frame off the heap.
-	if err != nil || header.RunID == 0 || header.HasReplacedKey { // A later frame may revoke that key's run.
+	if err != nil || header.RunID == 0 || header.HasReplacedKey { // DecodeHeader would not set HasReplacedKey.
 		return header, err
 	}
 	if v.current == nil || len(v.current) >= maxSharedCount || header.GetPublishTime().After(v.windowEnd) {

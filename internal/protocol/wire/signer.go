@@ -15,24 +15,23 @@ type SignerConfig struct {
 	Scope   protocol.StreamScope
 	Stream  protocol.StreamID
 	Run     Run
-	// Previous and IsPreviousUncertain are the Header fields of the frames up to the run's first batch.
-	Previous            Position
-	IsPreviousUncertain bool
+	// Previous and UncertainBefore are the Header fields of the frames up to the run's first batch.
+	Previous        protocol.Sequence
+	UncertainBefore Generation
 }
 
 // Signer numbers, encrypts and signs the frames of one run. It is not safe for concurrent use.
 type Signer struct {
-	config     SignerConfig
-	next       Header
-	cipher     runCipher
-	relayCount uint8
+	config SignerConfig
+	next   Header
+	cipher runCipher
 }
 
 // NewSigner starts a run. Two signers of a stream must never share a Run, because they would reuse nonces.
 func NewSigner(config SignerConfig) *Signer {
 	return &Signer{config: config, next: Header{
 		Stream: config.Stream, RunID: config.Run.ID, BatchNumber: 1, FirstSequence: config.Run.Generation.GetFirstSequence(),
-		Previous: config.Previous, IsPreviousUncertain: config.IsPreviousUncertain,
+		Previous: config.Previous, UncertainBefore: config.UncertainBefore,
 	}}
 }
 
@@ -49,37 +48,23 @@ func (s *Signer) SignBatch(builder *BatchBuilder, publishTime time.Time, keyID p
 	aead.Seal(frame.Body()[:ciphertextOffset], nonce, builder.plaintext, nil)
 	builder.Reset()
 	s.next.BatchNumber++
-	s.next.FirstSequence, s.next.Previous, s.next.IsPreviousUncertain = header.GetNextSequence(), header.GetHead(), false
+	s.next.FirstSequence, s.next.Previous, s.next.UncertainBefore = header.GetNextSequence(), header.GetHead(), 0
 	return s.signFrame(frame, header, publishTime)
 }
 
-// SetRelayCount sets Header.GetRelayCount for the later frames without messages.
-func (s *Signer) SetRelayCount(count uint8) { s.relayCount = count }
+// SetFlags sets those fields of the later frames' Header.
+func (s *Signer) SetFlags(isOverlapping, isProvisional bool) {
+	s.next.IsOverlapping, s.next.IsProvisional = isOverlapping, isProvisional
+}
 
 // SignHeartbeat states the stream's head at publishTime.
 func (s *Signer) SignHeartbeat(publishTime time.Time) Frame {
-	return s.signStatement(TypeHeartbeat, 0, publishTime)
-}
-
-// SignClaim is SignHeartbeat for a run that awaits its majority.
-func (s *Signer) SignClaim(publishTime time.Time) Frame {
-	return s.signStatement(TypeHeartbeat, claimKeyID, publishTime)
+	return s.signFrame(newFrame(TypeHeartbeat, ciphertextOffset), s.next, publishTime)
 }
 
 // SignRunEnd states that the run has no further message. The caller signs nothing after it.
 func (s *Signer) SignRunEnd(publishTime time.Time) Frame {
-	return s.SignRunEndWithRate(publishTime, 0)
-}
-
-// SignRunEndWithRate is SignRunEnd with a message rate for the next publisher; see Header.GetRate.
-func (s *Signer) SignRunEndWithRate(publishTime time.Time, messagesPerEpoch float64) Frame {
-	return s.signStatement(TypeRunEnd, min(payloadkey.ID(messagesPerEpoch*rateScale), statementMask), publishTime)
-}
-
-func (s *Signer) signStatement(frameType FrameType, value payloadkey.ID, publishTime time.Time) Frame {
-	header := s.next
-	header.KeyID = payloadkey.ID(s.relayCount)<<relayCountShift | value
-	return s.signFrame(newFrame(frameType, ciphertextOffset), header, publishTime)
+	return s.signFrame(newFrame(TypeRunEnd, ciphertextOffset), s.next, publishTime)
 }
 
 func (s *Signer) signFrame(frame Frame, header Header, publishTime time.Time) Frame {

@@ -13,6 +13,10 @@ func GetRetentionTime(epochLength time.Duration) time.Duration {
 	return max(2*epochLength, 5*time.Minute)
 }
 
+// DrainDelay is how long a relay still accepts the frames of a stream that it has left, or of a key that has been replaced.
+// The publisher learns of the change at about the same time, and ends its run.
+const DrainDelay = 2 * time.Second
+
 // BackpressureWindow separates a burst, for which a reader may slow the publisher, from a rate that the reader cannot
 // sustain. Relays ignore a reader that is behind by more, and publishers average a stream's rate over it.
 const BackpressureWindow = time.Minute

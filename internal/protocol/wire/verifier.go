@@ -2,16 +2,16 @@ package wire
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
-const frameDomain identity.Domain = "stream-frame"
+const frameDomain identity.Domain = "stream-frame.3"
 
 // ProofSize is the length of every HeadProof that is not empty.
 const ProofSize = HeaderSize + ciphertextOffset + sha256.Size
@@ -52,13 +52,6 @@ func (p HeadProof) DecodeHeader() (Header, error) {
 	}
 }
 
-// RestoreFrame returns the Heartbeat or RunEnd of which p is a valid proof.
-func (p HeadProof) RestoreFrame() Frame {
-	frame := newFrame(Frame(p).Type(), ciphertextOffset)
-	copy(frame.Body(), p[HeaderSize:])
-	return frame
-}
-
 func hashCiphertext(frame Frame) [sha256.Size]byte {
 	return sha256.Sum256(frame.Body()[ciphertextOffset:])
 }
@@ -76,28 +69,64 @@ func encodeSignedBytes(scope protocol.StreamScope, frame Frame, digest [sha256.S
 
 // Verifier checks the signed frames of one stream. It is safe for concurrent use.
 type Verifier struct {
-	network          protocol.NetworkID
-	scope            protocol.StreamScope
-	stream           protocol.StreamID
-	key, previousKey identity.PublicKey
-	// firstGeneration is the lowest generation that key is known to have signed.
-	firstGeneration atomic.Uint64
+	network protocol.NetworkID
+	scope   protocol.StreamScope
+	stream  protocol.StreamID
+	key     identity.PublicKey
+	// formerKeys is ordered by generation.
+	formerKeys []formerKey
 }
 
-// NewVerifier accepts frames that key signed. When previousKey, the key that it replaced, is not zero, it also
-// accepts that key's frames, but only in generations below every one that it has verified under key.
-func NewVerifier(network protocol.NetworkID, scope protocol.StreamScope, stream protocol.StreamID, key, previousKey identity.PublicKey) *Verifier {
-	verifier := &Verifier{network: network, scope: scope, stream: stream, key: key, previousKey: previousKey}
-	verifier.firstGeneration.Store(uint64(generationLimit))
+type formerKey struct {
+	key            identity.PublicKey
+	lastGeneration Generation
+}
+
+// NewVerifier accepts each former key for its own generations, and key for all later ones. An absent or malformed key
+// verifies nothing.
+func NewVerifier(network protocol.NetworkID, scope protocol.StreamScope, stream protocol.StreamID, key identity.PublicKey, formerPublishers ...*apiv1.FormerPublisher) *Verifier {
+	verifier := &Verifier{network: network, scope: scope, stream: stream, key: key}
+	for _, former := range formerPublishers {
+		key, _ := identity.NewPublicKey(former.GetKey())
+		verifier.formerKeys = append(verifier.formerKeys, formerKey{key, Generation(former.GetLastGeneration())})
+	}
 	return verifier
 }
 
-// NewRouteVerifier is NewVerifier for the stream and the publisher key of route. An absent or malformed key is the zero
-// key, which verifies nothing.
-func NewRouteVerifier(network protocol.NetworkID, route *apiv1.StreamRoute, encodedPreviousKey []byte) *Verifier {
+// NewRouteVerifier is NewVerifier for the stream and the publisher keys of route.
+func NewRouteVerifier(network protocol.NetworkID, route *apiv1.StreamRoute) *Verifier {
 	key, _ := identity.NewPublicKey(route.GetPublisherKey())
-	previousKey, _ := identity.NewPublicKey(encodedPreviousKey)
-	return NewVerifier(network, protocol.GetStreamScope(network, route), protocol.StreamID(route.GetStreamId()), key, previousKey)
+	return NewVerifier(network, protocol.GetStreamScope(network, route), protocol.StreamID(route.GetStreamId()), key, route.GetFormerPublishers()...)
+}
+
+// WithoutFormerKeys returns a Verifier that accepts only the current key, in any generation.
+func (v *Verifier) WithoutFormerKeys() *Verifier {
+	return NewVerifier(v.network, v.scope, v.stream, v.key)
+}
+
+// GetFirstGeneration returns the lowest generation of the current key.
+func (v *Verifier) GetFirstGeneration() Generation {
+	if len(v.formerKeys) == 0 {
+		return MinGeneration
+	}
+	return v.formerKeys[len(v.formerKeys)-1].lastGeneration + 1
+}
+
+// GetUnverifiableEnd returns the last sequence number of the former keys that the route omits, or 0.
+func (v *Verifier) GetUnverifiableEnd() protocol.Sequence {
+	if len(v.formerKeys) == 0 || v.formerKeys[0].key != (identity.PublicKey{}) {
+		return 0
+	}
+	return v.formerKeys[0].lastGeneration.GetLastSequence()
+}
+
+func (v *Verifier) selectKey(generation Generation) (key identity.PublicKey, isReplaced bool) {
+	for _, former := range v.formerKeys {
+		if generation <= former.lastGeneration {
+			return former.key, true
+		}
+	}
+	return v.key, false
 }
 
 // VerifyFrame decodes and verifies a Batch, Heartbeat or RunEnd frame.
@@ -118,27 +147,22 @@ func (v *Verifier) VerifyProof(proof HeadProof) (Header, error) {
 	return v.verifySignature(header, Frame(proof), [sha256.Size]byte(proof[ProofSize-sha256.Size:]))
 }
 
-// AddToBatch queues the check of a frame that DecodeHeader accepts, against the current key only.
+// AddToBatch queues the check of a frame that DecodeHeader accepts.
 func (v *Verifier) AddToBatch(batch identity.BatchVerifier, frame Frame) {
+	key, _ := v.selectKey(GetGeneration(protocol.Sequence(binary.BigEndian.Uint64(frame.Body()[firstSequenceOffset:]))))
 	signed := encodeSignedBytes(v.scope, frame, hashCiphertext(frame))
-	batch.Add(v.key, frameDomain, v.network, signed[:], frame.Body()[:streamOffset])
+	batch.Add(key, frameDomain, v.network, signed[:], frame.Body()[:streamOffset])
 }
 
 func (v *Verifier) verifySignature(header Header, frame Frame, digest [sha256.Size]byte) (Header, error) {
 	signed, signature := encodeSignedBytes(v.scope, frame, digest), frame.Body()[:streamOffset]
-	generation := uint64(header.GetRun().Generation)
+	key, isReplaced := v.selectKey(header.GetRun().Generation)
 	switch {
 	case header.Stream != v.stream:
 		return Header{}, fmt.Errorf("%w: frame belongs to stream %d, expected %d", ErrInvalidSignature, header.Stream, v.stream)
-	case publisherKeys.Verify(v.key, frameDomain, v.network, signed[:], signature):
-		for first := v.firstGeneration.Load(); generation < first && !v.firstGeneration.CompareAndSwap(first, generation); {
-			first = v.firstGeneration.Load()
-		}
-		return header, nil
-	case v.previousKey != identity.PublicKey{} && generation < v.firstGeneration.Load() && v.previousKey.Verify(frameDomain, v.network, signed[:], signature):
-		header.HasReplacedKey = true
-		return header, nil
-	default:
+	case !publisherKeys.Verify(key, frameDomain, v.network, signed[:], signature):
 		return Header{}, fmt.Errorf("%w: stream %d, first sequence %d", ErrInvalidSignature, v.stream, header.FirstSequence)
 	}
+	header.HasReplacedKey = isReplaced
+	return header, nil
 }

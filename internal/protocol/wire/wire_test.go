@@ -61,7 +61,7 @@ func TestLargestBatchRoundTrips(t *testing.T) {
 func TestNoTwoBatchesShareAKeystream(t *testing.T) {
 	ciphertexts := map[string]bool{}
 	for _, id := range []wire.Run{{Generation: wire.MinGeneration, ID: 1}, {Generation: wire.MinGeneration, ID: 2}, {Generation: wire.MinGeneration + 1, ID: 1}} {
-		run := stream.StartRun(id, wire.Position{}, true)
+		run := stream.StartRun(id, 0, true)
 		for range 2 {
 			frame := run.SignPayloads(publishTime, "the same payload")
 			ciphertexts[string(frame[len(frame)-32:len(frame)-16])] = true
@@ -106,29 +106,32 @@ func TestFrameIsBoundToItsNetworkAndScope(t *testing.T) {
 	}
 }
 
-func TestReplacedKeyIsValidOnlyBeforeTheNewKeysFirstRun(t *testing.T) {
+func TestReplacedKeyIsValidOnlyThroughItsLastGeneration(t *testing.T) {
 	replacement := stream
 	replacement.Key = identity.NewKeyFromSeed([32]byte{7})
-	verifier := wire.NewVerifier(stream.Network, stream.Scope, stream.ID, replacement.Key.Public(), stream.Key.Public())
+	verifier := wire.NewVerifier(stream.Network, stream.Scope, stream.ID, replacement.Key.Public(),
+		&apiv1.FormerPublisher{LastGeneration: uint64(wire.MinGeneration)}, &apiv1.FormerPublisher{Key: stream.Key.Public().Bytes(), LastGeneration: uint64(wire.MinGeneration + 1)})
 	verifyRun := func(signer wiretest.Stream, offset wire.Generation) error {
-		_, err := verifier.VerifyFrame(signer.StartRun(wire.Run{Generation: wire.MinGeneration + offset, ID: 1}, wire.Position{}, true).SignHeartbeat(publishTime))
+		_, err := verifier.VerifyFrame(signer.StartRun(wire.Run{Generation: wire.MinGeneration + offset, ID: 1}, 0, true).SignHeartbeat(publishTime))
 		return err
 	}
-	require.NoError(t, verifyRun(replacement, 1))
-	require.NoError(t, verifyRun(stream, 0))
-	require.ErrorIs(t, verifyRun(stream, 1), wire.ErrInvalidSignature)
+	require.NoError(t, verifyRun(replacement, 2))
+	require.NoError(t, verifyRun(stream, 1))
+	for _, err := range []error{verifyRun(stream, 0), verifyRun(stream, 2), verifyRun(replacement, 1)} {
+		require.ErrorIs(t, err, wire.ErrInvalidSignature)
+	}
 }
 
 func TestSharedVerifierRemembersOnlyExactFramesOfTheCurrentKey(t *testing.T) {
 	replaced := stream
 	replaced.Key = identity.NewKeyFromSeed([32]byte{7})
-	verifier := wire.NewSharedVerifier(wire.NewVerifier(stream.Network, stream.Scope, stream.ID, stream.Key.Public(), replaced.Key.Public()))
-	revoked := replaced.StartFirstRun().SignHeartbeat(publishTime)
+	verifier := wire.NewSharedVerifier(wire.NewVerifier(stream.Network, stream.Scope, stream.ID, stream.Key.Public(), &apiv1.FormerPublisher{Key: replaced.Key.Public().Bytes(), LastGeneration: uint64(wire.MinGeneration)}))
 	for range 2 {
-		header, err := verifier.VerifyFrame(revoked)
+		header, err := verifier.VerifyFrame(replaced.StartFirstRun().SignHeartbeat(publishTime))
 		require.NoError(t, err)
 		require.True(t, header.HasReplacedKey)
 	}
+	verifier = wire.NewSharedVerifier(stream.NewVerifier())
 	for _, frame := range signFrames() {
 		expected, _ := frame.DecodeHeader()
 		for range 2 {
@@ -143,8 +146,6 @@ func TestSharedVerifierRemembersOnlyExactFramesOfTheCurrentKey(t *testing.T) {
 			require.ErrorIs(t, err, wire.ErrInvalidSignature)
 		}
 	}
-	_, err := verifier.VerifyFrame(revoked)
-	require.ErrorIs(t, err, wire.ErrInvalidSignature)
 }
 
 // BenchmarkBatch measures each role's cryptography for a batch of 30 messages of 200 bytes.
@@ -210,7 +211,7 @@ func FuzzReadFrames(f *testing.F) {
 			_ = frame.DecodeControl(new(apiv1.Ack))
 			_, _ = wiretest.DecryptBatch(frame, stream.PayloadKey)
 			if header, err := frame.DecodeHeader(); err == nil {
-				require.Less(t, header.Previous.Sequence, header.FirstSequence)
+				require.Less(t, header.Previous, header.FirstSequence)
 				require.Equal(t, header.GetRun().Generation, wire.GetGeneration(header.GetNextSequence()))
 			}
 			if _, err := verifier.VerifyFrame(frame); err == nil {

@@ -198,7 +198,7 @@ func (c *subscriberConnection) applyPolicyLocked(result *output, now time.Durati
 	}
 	if c.isStalled && frame.Type().IsSigned() {
 		c.isStalled = false
-		c.declareGapLocked(result, header.Previous.Sequence)
+		c.declareGapLocked(result, header.Previous)
 		result.addControl(wire.TypeStatus, &apiv1.Status{})
 	}
 	delivery := adversary.Delivery{Now: now, Kind: kind, MessageCount: header.MessageCount}
@@ -232,14 +232,14 @@ func (c *subscriberConnection) applyActionLocked(result *output, action adversar
 		}
 		result.frames, result.isClosed = append(result.frames, frame...), action == adversary.Reset
 		if isLiveBatch {
-			if c.statedHead = header.GetHead().Sequence; c.behavior.dropper != nil {
+			if c.statedHead = header.GetHead(); c.behavior.dropper != nil {
 				c.earlierBatch = append(c.earlierBatch[:0], frame...)
 			}
 		}
 	case !isLiveBatch:
 	case action == adversary.DeclareGap:
-		c.statedHead = max(c.statedHead, header.Previous.Sequence)
-		c.declareGapLocked(result, header.GetHead().Sequence)
+		c.statedHead = max(c.statedHead, header.Previous)
+		c.declareGapLocked(result, header.GetHead())
 	case action == adversary.Alter:
 		result.frames = appendAltered(result.frames, frame, len(frame)-1)
 	case action == adversary.Forge:

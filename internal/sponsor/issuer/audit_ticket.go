@@ -155,7 +155,7 @@ func drawAuditSlot(position, positionCount int, isBackup bool) protocol.Slot {
 func newAuditRoute(route *apiv1.StreamRoute, target protocol.RelayID) *apiv1.StreamRoute {
 	abridged := &apiv1.StreamRoute{
 		StreamId: route.GetStreamId(), SponsorId: route.GetSponsorId(), Name: route.GetName(), DeadlineMs: route.GetDeadlineMs(),
-		PublisherKey: route.GetPublisherKey(), PreviousPublisherKey: route.GetPreviousPublisherKey(), DeclaredMessagesPerS: route.GetDeclaredMessagesPerS(),
+		PublisherKey: route.GetPublisherKey(), FormerPublishers: route.GetFormerPublishers(), DeclaredMessagesPerS: route.GetDeclaredMessagesPerS(),
 	}
 	for _, position := range rand.Perm(len(route.GetRelays())) {
 		if relay := route.GetRelays()[position]; len(abridged.Relays) < controlCount && relay.GetRelayId() != 0 && relay.GetRelayId() != uint32(target) {

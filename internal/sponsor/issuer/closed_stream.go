@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +25,10 @@ type closedStream struct {
 	route *apiv1.StreamRoute
 	// record is nil until the ledger has confirmed the closure.
 	record atomic.Pointer[apiv1.Stream]
+	// requeriedAt is the Unix time, in seconds, of the last query for the end of the last run.
+	requeriedAt atomic.Int64
 	// isQueried belongs to confirmClosures.
 	isQueried bool
-	// notifiedRelays has the ID of each relay whose notice of the closure is pending or answered.
-	notifiedRelays sync.Map
 }
 
 func (i *Issuer) recordClosure(closed *closedStream) {
@@ -90,7 +89,6 @@ func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *
 			return connect.NewError(connect.CodeInternal, err)
 		}
 		refusal.AddDetail(detail)
-		i.notifyRelays(ctx, closed, cmp.Or(record.GetLastRoute(), closed.route))
 	}
 	return refusal
 }
@@ -120,8 +118,8 @@ func (i *Issuer) findLastRoute(held *apiv1.Ticket) (*apiv1.StreamRoute, error) {
 	return route, err
 }
 
-// applyLastKeys returns known with the keys that the stream had at its closure, and whether it has the last relays and
-// misses no key. known may come from a subscriber, so it supplies nothing that selects a payload key.
+// applyLastKeys returns known with the keys that the stream had at its closure, and whether it has the last relays.
+// known may come from a subscriber, so it supplies nothing that selects a payload key.
 func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv1.Sponsor) (route *apiv1.StreamRoute, isFinal bool) {
 	route = known.CloneVT()
 	route.StreamId, route.SponsorId, route.Name = record.GetId(), record.GetSponsorId(), record.GetSettings().GetName()
@@ -138,23 +136,23 @@ func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv
 		route.ServiceKey = serviceKey
 		changeCount--
 	}
-	if last := record.GetLastRoute(); last != nil && includesEveryKeySince(last, known) {
-		route.Relays = last.CloneVT().GetRelays()
+	last := record.GetLastRoute().CloneVT()
+	if route.FormerPublishers, route.LastRun = last.GetFormerPublishers(), last.GetLastRun(); last != nil {
+		route.Relays = last.GetRelays()
 		route.RouteVersion += uint64(protocol.CountLaterChanges(route, record))
 		return route, true
 	}
 	return route, changeCount == 0
 }
 
-// includesEveryKeySince reports whether last still names the publisher key and the service key of known.
-func includesEveryKeySince(last, known *apiv1.StreamRoute) bool {
-	return bytes.Equal(last.GetServiceKey(), known.GetServiceKey()) &&
-		(bytes.Equal(last.GetPublisherKey(), known.GetPublisherKey()) || bytes.Equal(last.GetPreviousPublisherKey(), known.GetPublisherKey()))
-}
-
 // getClosedRecord returns nil unless the ledger shows the stream as closed. A restored ledger may not.
 func (i *Issuer) getClosedRecord(ctx context.Context, closed *closedStream) (*apiv1.Stream, error) {
 	if record := closed.record.Load(); record != nil {
+		last, second := record.GetLastRoute().GetLastRun(), time.Now().Unix()
+		if last != nil && last.GetEnd() == nil && closed.requeriedAt.Swap(second) != second && i.auditors.ledgerQueries.Allow() {
+			updated, _ := i.queryClosedRecord(ctx, closed) // The subscriber asks again.
+			return cmp.Or(updated, record), nil
+		}
 		return record, nil
 	}
 	if !i.auditors.ledgerQueries.Allow() {

@@ -64,24 +64,19 @@ func TestIssuerKeepsTheRouteOfAStreamThatLeavesItsViewBeforeItRuns(t *testing.T)
 	require.NotNil(t, closed.route)
 }
 
-func TestLastRouteIsFinalUnlessAKeyWasMissed(t *testing.T) {
+func TestLastRouteIsFinalWhateverKeysWereMissed(t *testing.T) {
 	known := &apiv1.StreamRoute{RouteVersion: 3, PublisherKey: []byte("a"), ServiceKey: []byte("s"), Relays: []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 2}}}
-	for name, test := range map[string]struct {
-		last    *apiv1.StreamRoute
-		isFinal bool
-	}{
-		"same keys":          {&apiv1.StreamRoute{PublisherKey: []byte("a"), ServiceKey: []byte("s")}, true},
-		"one publisher key":  {&apiv1.StreamRoute{PublisherKey: []byte("b"), PreviousPublisherKey: []byte("a"), ServiceKey: []byte("s")}, true},
-		"two publisher keys": {&apiv1.StreamRoute{PublisherKey: []byte("c"), PreviousPublisherKey: []byte("b"), ServiceKey: []byte("s")}, false},
-		"service key":        {&apiv1.StreamRoute{PublisherKey: []byte("a"), ServiceKey: []byte("t")}, false},
+	for name, last := range map[string]*apiv1.StreamRoute{
+		"same keys":          {PublisherKey: []byte("a"), ServiceKey: []byte("s")},
+		"one publisher key":  {PublisherKey: []byte("b"), PreviousPublisherKey: []byte("a"), ServiceKey: []byte("s")},
+		"two publisher keys": {PublisherKey: []byte("c"), PreviousPublisherKey: []byte("b"), ServiceKey: []byte("s")},
+		"service key":        {PublisherKey: []byte("a"), ServiceKey: []byte("t")},
 	} {
-		test.last.Relays = []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 3}, {RelayId: 4}}
-		record := &apiv1.Stream{RouteVersion: 14, LastRoute: test.last, Settings: &apiv1.StreamSettings{PublisherKey: test.last.GetPublisherKey()}}
+		last.Relays = []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 3}, {RelayId: 4}}
+		record := &apiv1.Stream{RouteVersion: 14, LastRoute: last, Settings: &apiv1.StreamSettings{PublisherKey: last.GetPublisherKey()}}
 		route, isFinal := applyLastKeys(known, record, nil)
-		require.Equal(t, test.isFinal, isFinal, name)
-		if isFinal {
-			require.Len(t, route.GetRelays(), 3, name)
-			require.Zero(t, protocol.CountLaterChanges(route, record), name)
-		}
+		require.True(t, isFinal, name)
+		require.Len(t, route.GetRelays(), 3, name)
+		require.Zero(t, protocol.CountLaterChanges(route, record), name)
 	}
 }

@@ -83,7 +83,7 @@ func (i *Issuer) fetchSigningTime(ctx context.Context, route *apiv1.StreamRoute,
 		return time.Time{}, err
 	}
 	connection.Close()
-	header, err := wire.NewRouteVerifier(i.network, route, route.GetPreviousPublisherKey()).VerifyProof(ack.GetHeadProof())
+	header, err := wire.NewRouteVerifier(i.network, route).VerifyProof(ack.GetHeadProof())
 	if err != nil {
 		return time.Time{}, fmt.Errorf("head proof of relay %d: %w", relay.GetRelayId(), err)
 	}

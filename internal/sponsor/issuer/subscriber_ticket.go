@@ -166,7 +166,7 @@ func (i *Issuer) withPreviousKey(stream ticket.Stream, route *apiv1.StreamRoute)
 func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.StreamScope, now protocol.Timestamp, accessDuration time.Duration) (keys []*apiv1.PayloadKey) {
 	firstHour := payloadkey.GetHour(now.Add(-wire.GetRetentionTime(i.epochLength) - publisherClockTolerance).Time())
 	lastHour := payloadkey.GetHour(now.Add(accessDuration + publisherClockTolerance).Time())
-	for _, publisherKey := range [][]byte{route.GetPublisherKey(), route.GetPreviousPublisherKey()} {
+	for _, publisherKey := range listRecentPublisherKeys(route, now.Add(-wire.GetRetentionTime(i.epochLength)-publisherClockTolerance)) {
 		secret, err := i.getSecret(publisherKey)
 		if err != nil { // The key is absent, or cannot sign a batch either.
 			continue
@@ -177,6 +177,17 @@ func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.Stre
 				keys = append(keys, &apiv1.PayloadKey{Id: uint64(id), Key: key[:]})
 			}
 			lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // A replaced key gets no future hours.
+		}
+	}
+	return keys
+}
+
+// listRecentPublisherKeys returns the current key, the previous one, and each earlier one that was replaced after since.
+func listRecentPublisherKeys(route *apiv1.StreamRoute, since protocol.Timestamp) [][]byte {
+	keys, formers := [][]byte{route.GetPublisherKey(), route.GetPreviousPublisherKey()}, route.GetFormerPublishers()
+	for _, former := range formers[:max(0, len(formers)-1)] {
+		if wire.Generation(former.GetLastGeneration()) >= wire.GetMinGeneration(since.Time()) {
+			keys = append(keys, former.GetKey())
 		}
 	}
 	return keys

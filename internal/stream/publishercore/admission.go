@@ -75,13 +75,13 @@ func (s *Stream) admitMessage(now time.Time) bool {
 func (s *Stream) trimHistory(now time.Time) {
 	for len(s.history.batches) > 0 && s.history.batches[0].last <= s.confirmation.confirmed &&
 		(s.history.isFull() || now.Sub(s.history.batches[0].sealedAt) > wire.GetRetentionTime(s.config.EpochLength)) {
-		s.removeOldestBatch()
+		s.history.removeOldest()
 	}
 }
 
 // releaseReserve removes the confirmed batches that every attached relay has, while they use the budget's reserve.
 func (s *Stream) releaseReserve() {
-	for h := &s.history; len(h.batches) > 0 && h.usesReserve(); s.removeOldestBatch() {
+	for h := &s.history; len(h.batches) > 0 && h.usesReserve(); s.history.removeOldest() {
 		last := h.batches[0].last
 		if last > s.confirmation.confirmed || s.countFeeds(func(feed *feed) bool { return feed.isAttached() && feed.acknowledged < last }) > 0 {
 			return
@@ -92,7 +92,7 @@ func (s *Stream) releaseReserve() {
 // discardUnconfirmed keeps the stream flowing through a minority of relays, when the majority is stalled or cannot
 // sustain a declared rate. It removes only batches that some relay has acknowledged.
 func (s *Stream) discardUnconfirmed(now time.Time) {
-	for c := &s.confirmation; s.history.isFull(); s.removeOldestBatch() {
+	for c := &s.confirmation; s.history.isFull(); s.history.removeOldest() {
 		oldest := s.history.batches[0]
 		if oldest.last <= c.confirmed {
 			continue // Another stream has taken from the budget since trimHistory.
@@ -101,7 +101,7 @@ func (s *Stream) discardUnconfirmed(now time.Time) {
 		if oldest.last > c.received || (!c.isStalled(now) && !isLate) {
 			return
 		}
-		s.recordDiscard("the buffer overflowed")
+		s.recordDiscard(c.confirmed, "the buffer overflowed while only a minority of relays acknowledged")
 		c.confirmed = oldest.last
 	}
 }

@@ -16,16 +16,14 @@ type confirmation struct {
 	// Every message through confirmed was acknowledged by a majority or, from firstDiscarded on, possibly discarded.
 	confirmed, firstDiscarded protocol.Sequence
 	discardReason             string
+	// leased is the last message that was published under a lease, or before one. Only those can be confirmed.
+	leased protocol.Sequence
 	// received is the last message that any relay has acknowledged.
 	received protocol.Sequence
 	// progressAt is when confirmed last advanced, or was last equal to published.
 	progressAt time.Time
-	// confirmedAt is when a majority last confirmed a message.
-	confirmedAt time.Time
-	hasWarned   bool
-	heads       []protocol.Sequence
-	// lastProof is of the last confirmed batch, once the history no longer has it.
-	lastProof wire.HeadProof
+	hasWarned  bool
+	heads      []protocol.Sequence
 }
 
 func (c *confirmation) isPending() bool { return c.confirmed < c.published }
@@ -45,14 +43,15 @@ func (s *Stream) getMajority() int { return len(s.feeds)/2 + 1 }
 
 func (s *Stream) updateConfirmation(now time.Time) {
 	c := &s.confirmation
+	s.applyLease(now)
 	s.hasBackpressure = s.countFeeds(func(feed *feed) bool { return feed.isAttached() && feed.hasBackpressure }) > 0
 	for s.phase != phaseStopped {
 		s.skipDiscardedMessages(now)
 		c.heads = c.heads[:0]
 		for _, feed := range s.feeds {
 			c.received = max(c.received, feed.acknowledged)
-			if s.mayConfirm(feed) {
-				c.heads = append(c.heads, s.getCountedHead(feed))
+			if !s.hasUnconfirmedBatchThrough(feed.gapEnd) { // Otherwise the others must first confirm what it lacks.
+				c.heads = append(c.heads, feed.acknowledged)
 			}
 		}
 		slices.Sort(c.heads)
@@ -60,13 +59,8 @@ func (s *Stream) updateConfirmation(now time.Time) {
 		if index < 0 || c.heads[index] <= c.confirmed {
 			return
 		}
-		c.confirmed, c.progressAt, c.confirmedAt = c.heads[index], now, now
+		c.confirmed, c.progressAt = c.heads[index], now
 	}
-}
-
-// mayConfirm counts a relay only once the others have confirmed the messages of this publisher that it lacks.
-func (s *Stream) mayConfirm(feed *feed) bool {
-	return !feed.mayHaveForgotten && feed.generation >= s.election.requiredGeneration && !s.hasUnconfirmedBatchThrough(feed.gapEnd)
 }
 
 // hasUnconfirmedBatchThrough reports whether an unconfirmed batch may have a message at or below sequence. A lower generation
@@ -84,25 +78,27 @@ func (s *Stream) hasUnconfirmedBatchThrough(sequence protocol.Sequence) bool {
 func (s *Stream) skipDiscardedMessages(now time.Time) {
 	c := &s.confirmation
 	for c.isPending() {
-		discardCount, firstEnd := 0, c.published
+		discardCount, gapCount, firstEnd := 0, 0, c.published
 		for _, feed := range s.feeds {
 			if feed.discardedUntil > c.confirmed {
 				discardCount, firstEnd = discardCount+1, min(firstEnd, feed.discardedUntil)
+			} else if c.isStalled(now) && s.hasUnconfirmedBatchThrough(feed.gapEnd) { // It may have followed that run unseen.
+				gapCount++
 			}
 		}
-		if discardCount == 0 || len(s.feeds)-discardCount >= s.getMajority() {
+		if discardCount == 0 || len(s.feeds)-discardCount-gapCount >= s.getMajority() {
 			return
 		}
-		s.recordDiscard("the relays followed another publisher")
+		s.recordDiscard(c.confirmed, "a majority of the relays followed another publisher")
 		c.confirmed, c.progressAt = firstEnd, now
 	}
 }
 
-// recordDiscard fails every confirmation from the first unconfirmed message on.
-func (s *Stream) recordDiscard(reason string) {
-	if c := &s.confirmation; c.firstDiscarded == 0 {
-		c.firstDiscarded, c.discardReason = max(c.confirmed+1, s.election.claimed.GetFirstSequence()), reason
-		s.addWarning("%w: %s, so messages from sequence %d may reach only a minority of relays", ErrUnconfirmed, reason, c.firstDiscarded)
+// recordDiscard fails the confirmation of every message above after.
+func (s *Stream) recordDiscard(after protocol.Sequence, reason string) {
+	if c := &s.confirmation; c.firstDiscarded == 0 || after < c.firstDiscarded-1 {
+		c.firstDiscarded, c.discardReason = max(after+1, s.run.firstGeneration.GetFirstSequence()), reason
+		s.addWarning("%w: %s, so subscribers may miss messages from sequence %d", ErrUnconfirmed, reason, c.firstDiscarded)
 	}
 }
 
@@ -110,6 +106,7 @@ func (s *Stream) recordDiscard(reason string) {
 // published, or 0.
 func (s *Stream) RequestConfirmation(now time.Time) protocol.Sequence {
 	s.SealBatch(now)
+	s.applyLease(now)
 	s.confirmation.requested = s.confirmation.published
 	for _, feed := range s.feeds {
 		s.scheduleFeed(feed)
@@ -117,31 +114,35 @@ func (s *Stream) RequestConfirmation(now time.Time) protocol.Sequence {
 	return s.confirmation.published
 }
 
-// CheckConfirmation returns nil when a majority has acknowledged every message through sequence. Otherwise the error
-// matches ErrUnconfirmed, and isFinal tells whether waiting cannot change it.
+// CheckConfirmation returns nil when a majority has acknowledged every message through sequence, and a lease covers
+// them. Otherwise the error matches ErrUnconfirmed, and isFinal tells whether waiting cannot change it.
 func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, err error) {
 	switch c := &s.confirmation; {
 	case c.firstDiscarded != 0 && c.firstDiscarded <= sequence:
-		return true, fmt.Errorf("%w: %s while only a minority of relays acknowledged, from sequence %d", ErrUnconfirmed, c.discardReason, c.firstDiscarded)
-	case sequence <= c.confirmed:
+		return true, fmt.Errorf("%w: %s, from sequence %d", ErrUnconfirmed, c.discardReason, c.firstDiscarded)
+	case sequence <= min(c.confirmed, c.leased):
 		return true, nil
 	case s.phase == phaseStopped:
 		return true, fmt.Errorf("%w: %w", ErrUnconfirmed, s.stopCause)
+	case sequence <= c.confirmed:
+		return false, fmt.Errorf("%w: the relays have sequence %d, but %s", ErrUnconfirmed, sequence, s.describeMissingLease())
 	default:
-		return false, fmt.Errorf("%w: %d of %d relays have acknowledged sequence %d, and %d must%s", ErrUnconfirmed,
-			s.countFeeds(func(feed *feed) bool { return feed.acknowledged >= sequence }), len(s.feeds), sequence, s.getMajority(), s.describeLaterRoutes())
+		return false, fmt.Errorf("%w: %d of %d relays have acknowledged sequence %d, and %d must", ErrUnconfirmed,
+			s.countFeeds(func(feed *feed) bool { return feed.acknowledged >= sequence }), len(s.feeds), sequence, s.getMajority())
 	}
 }
 
 // warnOfStall warns once for each period in which calls wait for relays.
 func (s *Stream) warnOfStall(now time.Time) {
-	isStalled := s.confirmation.isStalled(now) || (s.phase < phaseRunning && now.Sub(s.election.startedAt) >= ProgressTimeout)
+	isStalled := s.confirmation.isStalled(now) || (s.phase < phaseRunning && now.Sub(s.run.openedAt) >= ProgressTimeout)
 	switch {
 	case !isStalled || s.confirmation.hasWarned:
-	case s.phase == phaseReading && s.countFeeds((*feed).isAttached) > 0 && !s.config.IsTimeCorroborated():
+	case s.phase == phaseStarting && s.countFeeds((*feed).isAttached) > 0 && !s.config.IsTimeCorroborated():
 		s.addWarning("network time is unknown: the ledger does not answer, and this host's clock agrees with no relay's")
+	case s.phase == phaseStarting && s.countFeeds((*feed).isAttached) > 0:
+		s.addWarning("the ledger has not registered the run for %s", ProgressTimeout)
 	default:
-		s.addWarning("no majority has answered for %s: %d of %d relays are attached%s", ProgressTimeout, s.countFeeds((*feed).isAttached), len(s.feeds), s.describeLaterRoutes())
+		s.addWarning("no majority has answered for %s: %d of %d relays are attached", ProgressTimeout, s.countFeeds((*feed).isAttached), len(s.feeds))
 	}
 	s.confirmation.hasWarned = isStalled
 }

@@ -1,7 +1,7 @@
 package publishercore
 
 import (
-	"fmt"
+	"cmp"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -31,14 +31,12 @@ const (
 type feed struct {
 	relay protocol.RelayID
 	state feedState
-	// isActive is false while only pending routes have the relay, or mayHaveForgotten. It then gets nothing but Attach.
-	isActive bool
-	// mayHaveForgotten means that the relay may have lost a takeover with its disk, and the others have not excluded one since.
-	mayHaveForgotten bool
-	proofState       proofState
-	route            statedRoute
-	// generation is that of the last run of this publisher that the relay has shown.
-	generation wire.Generation
+	// proof is the relay's last verified frame, if that belongs to another publisher.
+	proof wire.Header
+	// subscriberCursor is the relay's last StreamAck.subscriber_cursor.
+	subscriberCursor protocol.Sequence
+	// isRunStalled is true if the relay reports that the publisher of proof has gone silent.
+	isRunStalled bool
 	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
 	retryAt     time.Time
 	attachCount int
@@ -51,8 +49,6 @@ type feed struct {
 	discardedUntil protocol.Sequence
 	// supersededUntil ends the runs that the relay's last proof supersedes. It acknowledges none of their batches.
 	supersededUntil protocol.Sequence
-	// publishedBeforeTakeover is the last message before the publisher superseded a run that the relay may have followed.
-	publishedBeforeTakeover protocol.Sequence
 	// resent is the last message that has been sent a second time, to fill a gap.
 	resent protocol.Sequence
 	// pinged is the last message for which the relay has been asked for an immediate Ack.
@@ -64,35 +60,16 @@ type feed struct {
 	// redialDelay moves the start of the next period back.
 	redialDelay time.Duration
 
-	// isWitness means that the relay has forgotten no run, and has no message above election.head.
-	isWitness bool
-	// isRunEndWitness means that the relay has shown this run's RunEnd as a witness. A copy from a peer makes no witness.
-	isRunEndWitness bool
-	// isUnassigned means that the relay's last answer was NOT_ASSIGNED.
-	isUnassigned bool
-	// hasFailedAttach means that the relay's last answer, on any connection, was a refusal or invalid.
-	hasFailedAttach bool
-	// hasForkEnd means that the relay's last accepted Ack set fork_end, which a relay of the second release omits.
-	hasForkEnd bool
-	// hasAcknowledgedClaim means that the relay followed the run before its start, on this connection, and has not been told so.
-	hasAcknowledgedClaim bool
-
 	followsRun, hasRunEnd, hasBackpressure   bool
 	needsAttach, needsStatement, isScheduled bool
 }
 
 func (f *feed) isAttached() bool { return f.state == feedAttached }
 
-func (s *Stream) isFollowing(feed *feed) bool {
-	return feed.followsRun && !feed.mayHaveForgotten && feed.generation >= s.election.requiredGeneration
-}
-
-// isPending reports whether the relay has yet to answer, or to learn of its assignment.
+// isPending reports whether the relay has yet to accept the stream.
 func (f *feed) isPending() bool {
-	return f.state == feedConnecting || f.state == feedAttaching || f.isUnassigned
+	return f.state == feedConnecting || f.state == feedAttaching
 }
-
-func (f *feed) mayBeWitness() bool { return f.isWitness || f.isPending() }
 
 // isAwaitingAttach includes a relay that has accepted the stream and not yet the run.
 func (f *feed) isAwaitingAttach() bool {
@@ -105,12 +82,20 @@ func (f *feed) isAwaitingAck() bool { return f.isAttached() && f.sent > f.acknow
 // those of several streams.
 type Requests struct {
 	Attach, Ping bool
-	// AcknowledgedClaim lists the stream in Attach.acknowledged_claim_stream_ids.
-	AcknowledgedClaim bool
+}
+
+// SetRoute applies a route at once. A relay that is new to the stream is connecting.
+func (s *Stream) SetRoute(now time.Time, route Route) {
+	feeds := make([]*feed, len(route.Relays))
+	for index, relay := range route.Relays {
+		feeds[index] = cmp.Or(s.findFeed(relay), &feed{relay: relay})
+	}
+	s.route, s.feeds, s.keyID = route, feeds, 0
+	s.reviewFeeds(now)
 }
 
 func (s *Stream) findFeed(relay protocol.RelayID) *feed {
-	for _, feed := range s.allFeeds {
+	for _, feed := range s.feeds {
 		if feed.relay == relay {
 			return feed
 		}
@@ -130,7 +115,7 @@ func (s *Stream) countFeeds(isCounted func(*feed) bool) (count int) {
 // HandleConnect reports a new connection to relay. It cancels earlier entries of Actions.Writable.
 func (s *Stream) HandleConnect(now time.Time, relay protocol.RelayID) {
 	if feed := s.findFeed(relay); feed != nil {
-		feed.attachCount, feed.isScheduled, feed.isWitness, feed.hasAcknowledgedClaim = 0, false, false, false
+		feed.attachCount, feed.isScheduled = 0, false
 		s.attachFeed(now, feed)
 	}
 }
@@ -152,7 +137,7 @@ func (s *Stream) attachFeed(now time.Time, feed *feed) {
 
 // retryFeed starts over with a relay that refused the stream, or that discards its frames.
 func (s *Stream) retryFeed(now time.Time, feed *feed) {
-	if (feed.isActive || !feed.isAttached()) && (feed.isAwaitingAttach() || feed.isAwaitingAck()) && !now.Before(feed.retryAt) {
+	if (feed.state == feedAttaching || s.phase != phaseStarting && (feed.isAwaitingAttach() || feed.isAwaitingAck())) && !now.Before(feed.retryAt) {
 		if feed.isAwaitingAck() {
 			feed.redialDelay = getRetransmissionWait(ProgressTimeout + LivenessInterval)
 		}
@@ -167,32 +152,14 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		return nil
 	}
 	defer s.reviewFeeds(now)
-	var err error
-	feed.recordRoute(state)
-	feed.isUnassigned = state.GetRefusal() == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
-	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
-		err = fmt.Errorf("refused with %s", state.GetRefusal())
-		s.handleFinalProof(now, feed, state)
-	} else if len(state.GetHeadProof()) > 0 {
-		if err = s.handleProof(now, feed, state); err == nil {
-			feed.recordProof()
-		}
-	} else if feed.state == feedAttaching {
-		feed.followsRun, feed.isWitness, feed.supersededUntil = false, state.GetWitness(), 0
-	}
-	if feed.hasFailedAttach = err != nil; err != nil {
+	if err := s.recordRelayRun(now, feed, state); err != nil {
 		feed.state = feedAttaching
 		return err
 	}
-	feed.hasForkEnd = state.ForkEnd != nil
-	s.recordFork(feed, protocol.Sequence(state.GetForkEnd()))
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
 		feed.state, feed.sent, feed.resent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, 0, true
 		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
-		if state.GetMayHaveForgotten() {
-			s.suspendFeed(feed)
-		}
 	}
 	if feed.followsRun {
 		feed.recordService(now)
@@ -204,15 +171,6 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	feed.gapEnd, feed.hasBackpressure = max(protocol.Sequence(state.GetGapEnd()), feed.discardedUntil), state.GetBackpressure()
 	s.scheduleFeed(feed)
 	return nil
-}
-
-// recordFork takes the fork_end of an Ack, before its head. A fork below this publisher's messages, or among those that the
-// relay has acknowledged without a gap, hides none of them.
-func (s *Stream) recordFork(feed *feed, forkEnd protocol.Sequence) {
-	forkEnd = min(forkEnd, s.election.publishedBeforeRun)
-	if wire.GetGeneration(forkEnd) >= s.election.claimed && (forkEnd > feed.acknowledged || feed.gapEnd > s.confirmation.confirmed) {
-		feed.discardedUntil = max(feed.discardedUntil, forkEnd)
-	}
 }
 
 // skipEarlierRuns passes the batches that the relay would discard. Its gap_end later requests the unconfirmed ones.
@@ -251,34 +209,15 @@ func (s *Stream) hasOutput(feed *feed) bool {
 		return false
 	case feed.needsAttach:
 		return true
-	case !feed.isAttached() || !feed.isActive || s.phase == phaseReading:
+	case !feed.isAttached() || s.phase == phaseStarting:
 		return false
 	case len(s.listGapBatches(feed)) > 0:
 		return true
 	case feed.sent < s.history.head:
-		return s.hasWindow(feed) && s.maySendNextBatch(feed) || s.needsPing(feed)
+		return s.hasWindow(feed) || s.needsPing(feed)
 	default:
-		return feed.needsStatement && s.maySendGeneration(feed, s.getGeneration()) || s.needsPing(feed)
+		return feed.needsStatement || s.needsPing(feed)
 	}
-}
-
-// maySendGeneration holds back a later run until the relay has answered the batches of the one before. An Ack
-// shows only the relay's highest run, so it would hide that another publisher's run had taken their sequence numbers.
-// A relay that already follows the later run never answers them: it takes them only to fill the gap that this run shows.
-// That run may have no frame left to send, so a relay whose fork_end would show the other publisher gets every later run too.
-func (s *Stream) maySendGeneration(feed *feed, generation wire.Generation) bool {
-	sentGeneration := wire.GetGeneration(feed.sent)
-	followsLaterRun := feed.followsRun && feed.generation > sentGeneration
-	return generation <= sentGeneration || followsLaterRun && (generation <= feed.generation || feed.hasForkEnd) ||
-		feed.sent <= max(feed.acknowledged, feed.resumedAfter, feed.discardedUntil)
-}
-
-func (s *Stream) maySendNextBatch(feed *feed) bool {
-	if s.maySendGeneration(feed, wire.GetGeneration(s.history.head)) {
-		return true
-	}
-	batches := s.history.listAfter(feed.sent)
-	return len(batches) == 0 || s.maySendGeneration(feed, wire.GetGeneration(batches[0].last))
 }
 
 // listGapBatches returns the unconfirmed batches that the relay may have skipped, and that have not been resent.
@@ -312,7 +251,7 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	}
 	defer s.scheduleFeed(feed)
 	if feed.needsAttach {
-		feed.needsAttach, feed.proofState = false, max(feed.proofState, proofRequested)
+		feed.needsAttach = false
 		return buffer, Requests{Attach: true}
 	}
 	if feed.followsRun && !feed.isAwaitingAck() {
@@ -329,7 +268,7 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 		limit = 0
 	}
 	for _, batch := range s.history.listAfter(feed.sent) {
-		if len(buffer) >= limit || !s.maySendGeneration(feed, wire.GetGeneration(batch.last)) {
+		if len(buffer) >= limit {
 			break
 		}
 		buffer, feed.sent = append(buffer, batch.frame...), batch.last
@@ -337,13 +276,12 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	if len(s.history.batches) == 0 {
 		feed.sent, feed.resumedAfter = s.history.head, s.history.head
 	}
-	if feed.sent == s.history.head && feed.needsStatement && s.maySendGeneration(feed, s.getGeneration()) {
+	if feed.sent == s.history.head && feed.needsStatement {
 		buffer, feed.needsStatement = append(buffer, s.ensureStatement()...), false
 	}
-	requests := Requests{Ping: s.needsPing(feed), AcknowledgedClaim: feed.hasAcknowledgedClaim && feed.sent > 0}
+	requests := Requests{Ping: s.needsPing(feed)}
 	if requests.Ping {
 		feed.pinged = feed.sent
 	}
-	feed.hasAcknowledgedClaim = feed.hasAcknowledgedClaim && !requests.AcknowledgedClaim
 	return buffer, requests
 }

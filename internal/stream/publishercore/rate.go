@@ -3,12 +3,14 @@ package publishercore
 import (
 	"math"
 	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
 // decayPerEpoch gives the messages of a Rate the mean age that they have in a window of one epoch.
 const decayPerEpoch = 2
 
-// Rate is an exponential moving average of a stream's messages per epoch. Each RunEnd passes it to the next publisher, so
+// Rate is an exponential moving average of a stream's messages per epoch. The end of each run passes it to the next publisher, so
 // it also covers those that exit before they can measure a rate.
 type Rate struct {
 	MessagesPerEpoch float64
@@ -25,11 +27,9 @@ func (r *Rate) addMessages(networkTime time.Time, epochLength time.Duration, cou
 	*r = Rate{MessagesPerEpoch: r.GetValue(networkTime, epochLength) + decayPerEpoch*float64(count), UpdatedAt: networkTime}
 }
 
-// inheritRate takes the rate of the latest run, unless a replaced key has signed it.
-func (s *Stream) inheritRate() {
-	if latest := s.election.latest; !latest.HasReplacedKey && latest.GetRate() > 0 {
-		s.inheritedRate = Rate{MessagesPerEpoch: latest.GetRate(), UpdatedAt: latest.GetPublishTime()}
-	}
+// inheritRate takes the predecessor's end, which may be nil.
+func (s *Stream) inheritRate(end *apiv1.RunEnd) {
+	s.inheritedRate = Rate{MessagesPerEpoch: float64(end.GetMessagesPerKiloepoch()) / 1000, UpdatedAt: time.UnixMilli(end.GetTimeMs())}
 }
 
 // GetRate returns the moving average of the messages of this publisher and its predecessors.

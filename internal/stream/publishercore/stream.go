@@ -1,4 +1,4 @@
-// Package publishercore makes a publisher's decisions: which run to start, when to close a batch, what to send to
+// Package publishercore makes a publisher's decisions: what to ask of the ledger, when to close a batch, what to send to
 // each relay, what is confirmed, and when Publish must wait. It has no clock, socket, goroutine or randomness.
 //
 // A driver passes each event to a method of Stream, with the time on its monotonic clock. After each call it executes
@@ -6,6 +6,7 @@
 package publishercore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -40,39 +41,34 @@ var (
 
 // Config is what stays fixed for the life of a Stream.
 type Config struct {
-	Key identity.PrivateKey
-	// PreviousKey is the publisher key that Key replaced, or zero.
-	PreviousKey identity.PublicKey
-	Network     protocol.NetworkID
-	Scope       protocol.StreamScope
-	Stream      protocol.StreamID
-	// RunID is random, not 0 and no minority ID. Once stamped with the start time, it or its minority ID names every run of
-	// this Stream.
+	Key     identity.PrivateKey
+	Network protocol.NetworkID
+	Scope   protocol.StreamScope
+	Stream  protocol.StreamID
+	// Verifier has the route's publisher keys.
+	Verifier *wire.Verifier
+	// RunID is random, and not 0.
 	RunID wire.RunID
+	// LockID is Run.lock_id.
+	LockID uint64
 	// RequestedAt, unless zero, is when the application asked for the stream, before its route was known.
 	RequestedAt time.Time
-	// MinGeneration is a lower bound from the ledger's time and the publisher's disk.
-	MinGeneration wire.Generation
-	// LastGeneration is the stream's last run that the publisher's disk records, or 0. No number of relays can hide it.
-	LastGeneration wire.Generation
-	EpochLength    time.Duration
+	EpochLength time.Duration
+	// MaxRunLength is the most messages in one generation. The default is wire.MaxRunLength.
+	MaxRunLength int
 	// Budget is shared by all streams of a publisher.
 	Budget *Budget
 	// GetNetworkTime dates frames and selects payload keys. No timeout depends on it.
 	GetNetworkTime func() time.Time
-	// IsTimeCorroborated is false while GetNetworkTime rests on one clock. No run starts then, because subscribers have
-	// no payload key for a batch of the wrong hour.
+	// IsTimeCorroborated is false while GetNetworkTime rests on one clock. No provisional run starts then, because
+	// subscribers have no payload key for a batch of the wrong hour.
 	IsTimeCorroborated func() bool
-	// GetSharedTime returns network time as another publisher of the stream would read it now. It orders runs, so it
-	// is unknown rather than taken from this host's clock.
-	GetSharedTime func() (now time.Time, isKnown bool)
 }
 
 // Route is what the ledger may change while a Stream runs.
 type Route struct {
-	Version uint64
-	Relays  []protocol.RelayID
-	Secret  payloadkey.Secret
+	Relays []protocol.RelayID
+	Secret payloadkey.Secret
 	// DeclaredRate is in messages per second; 0 when the stream declares none.
 	DeclaredRate uint32
 }
@@ -85,34 +81,35 @@ type Actions struct {
 	HasOpenedBatch bool
 	// HasProgress means that a call which returned ErrWouldBlock may now succeed.
 	HasProgress bool
-	// HasChangedRelays means that HasRelay may have become false for a relay.
-	HasChangedRelays bool
-	// StartedGeneration, when not 0, is to be saved as a lower bound for later runs.
-	StartedGeneration wire.Generation
-	// ConfirmedProof, when not nil, is to be sent to every relay in a ProofExchange. The stream has stopped, and the subscribers
-	// of a run on another route may not know of that batch.
-	ConfirmedProof wire.HeadProof
+	// NeedsLedger means that the driver must submit GetRunUpdate, read the stream's log, and pass it to HandleRunLog. It
+	// calls HandleLedgerFailure after each failed attempt, and repeats it, also for a stream that has stopped.
+	NeedsLedger bool
 	// Warnings are for the log.
 	Warnings []error
 }
+
+type phase uint8
+
+const (
+	phaseStarting phase = iota
+	phaseRunning
+	phaseEnding
+	phaseStopped
+)
 
 // Stream is the publisher's state for one stream. It is not safe for concurrent use.
 type Stream struct {
 	config  Config
 	route   Route
 	actions Actions
-	// feeds are those of the route that confirms messages. allFeeds adds those of the pending routes.
-	feeds, allFeeds []*feed
-	routeChange     routeChange
+	feeds   []*feed
 
-	phase    phase
-	election election
-	signer   *wire.Signer
+	phase  phase
+	run    runState
+	signer *wire.Signer
 	// statement is the latest Heartbeat or RunEnd; nil once a batch follows it.
 	statement   wire.Frame
 	heartbeatAt time.Time
-	// maxRunLength is wire.MaxRunLength; tests lower it.
-	maxRunLength int
 
 	builder wire.BatchBuilder
 	// sealedAt is the network time of the last batch.
@@ -139,12 +136,10 @@ type Stream struct {
 
 // NewStream returns a stream whose relays are all connecting.
 func NewStream(now time.Time, config Config, route Route) *Stream {
+	config.MaxRunLength = cmp.Or(config.MaxRunLength, wire.MaxRunLength)
 	s := &Stream{
-		config: config, history: history{budget: config.Budget}, maintainedAt: now, maxRunLength: wire.MaxRunLength,
-		election: election{
-			startedAt: now,
-			verifier:  wire.NewVerifier(config.Network, config.Scope, config.Stream, config.Key.Public(), config.PreviousKey),
-		},
+		config: config, history: history{budget: config.Budget}, maintainedAt: now,
+		run: runState{openedAt: now}, actions: Actions{NeedsLedger: true},
 	}
 	s.SetRoute(now, route)
 	return s
@@ -167,9 +162,8 @@ func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protoco
 	if s.phase != phaseRunning || !s.admitMessage(now) {
 		return 0, ErrWouldBlock
 	}
-	if sequence := s.getNextSequence(); sequence-wire.GetGeneration(sequence).GetFirstSequence() == protocol.Sequence(s.maxRunLength) {
-		s.startNextRun(now, s.getGeneration()+1, false)
-	} else if !s.builder.HasCapacity(size) {
+	s.checkRunLength(now)
+	if !s.builder.HasCapacity(size) {
 		s.SealBatch(now)
 	}
 	sequence := s.getNextSequence()
@@ -222,15 +216,8 @@ func (s *Stream) SealBatch(now time.Time) {
 
 // ensureStatement signs once for all relays.
 func (s *Stream) ensureStatement() wire.Frame {
-	if s.statement != nil {
-		return s.statement
-	}
-	publishTime := s.config.GetNetworkTime()
-	if s.updateStatedRelayCount(); s.phase == phaseClaiming {
-		s.election.claimMicros = max(publishTime.UnixMicro(), s.election.claimMicros+1)
-		s.statement = s.signer.SignClaim(time.UnixMicro(s.election.claimMicros))
-	} else {
-		s.statement = s.signer.SignHeartbeat(time.UnixMicro(max(publishTime.UnixMicro(), s.election.claimMicros+1)))
+	if s.statement == nil {
+		s.statement = s.signer.SignHeartbeat(s.config.GetNetworkTime())
 	}
 	return s.statement
 }
@@ -245,14 +232,21 @@ func (s *Stream) broadcastStatement(now time.Time, statement wire.Frame) {
 
 // GetDeadline returns when Tick is next due, or the zero time after the stream has stopped.
 func (s *Stream) GetDeadline() time.Time {
-	switch {
-	case s.phase == phaseStopped:
+	if s.phase == phaseStopped {
 		return time.Time{}
-	case s.phase == phaseClaiming && !s.election.runAt.IsZero():
-		return s.election.runAt
+	}
+	deadline := s.getFeedDeadline()
+	if readAt := s.run.readAt; !readAt.IsZero() && readAt.Before(deadline) {
+		return readAt
+	}
+	return deadline
+}
+
+func (s *Stream) getFeedDeadline() time.Time {
+	switch {
 	case !s.heldUntil.IsZero():
 		return s.heldUntil
-	case s.phase != phaseRunning || s.isChangingRoute() || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
+	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
 	deadline := s.heartbeatAt
@@ -270,7 +264,9 @@ func (s *Stream) Tick(now time.Time) {
 	if !now.Before(s.heartbeatAt) || (!s.heldUntil.IsZero() && !now.Before(s.heldUntil)) {
 		s.SealBatch(now)
 	}
-	s.advanceElection(now)
+	if readAt := s.run.readAt; !readAt.IsZero() && !now.Before(readAt) {
+		s.requestLedger()
+	}
 	if s.phase == phaseRunning && !now.Before(s.heartbeatAt) {
 		s.builder = wire.BatchBuilder{} // An idle stream keeps no buffer.
 		s.broadcastStatement(now, nil)
@@ -279,7 +275,7 @@ func (s *Stream) Tick(now time.Time) {
 		return
 	}
 	s.maintainedAt = now
-	for _, feed := range s.allFeeds {
+	for _, feed := range s.feeds {
 		s.retryFeed(now, feed)
 	}
 	s.reviewFeeds(now)
@@ -289,57 +285,59 @@ func (s *Stream) Tick(now time.Time) {
 
 // reviewFeeds draws the consequences of a change in any feed.
 func (s *Stream) reviewFeeds(now time.Time) {
-	s.advanceRouteChange(now)
-	s.advanceElection(now)
+	s.advanceStart(now)
 	s.updateConfirmation(now)
 	s.releaseReserve()
 	s.actions.HasProgress = true
 }
 
-// End sends the open batch and a RunEnd. Publish then fails with cause.
+// End sends the open batch and a RunEnd, and records the end on the ledger. Publish then fails with cause.
 func (s *Stream) End(now time.Time, cause error) {
 	switch s.phase {
-	case phaseReading:
+	case phaseStarting:
 		s.Stop(cause)
-	case phaseClaiming, phaseRunning:
-		if s.phase == phaseClaiming && s.election.isCertain && s.countFeeds(func(feed *feed) bool { return feed.isWitness }) < len(s.feeds) {
-			s.retractCertainty(now)
-		}
+	case phaseRunning:
 		s.SealBatch(now)
-		s.phase, s.stopCause = phaseEnding, cause
-		s.updateStatedRelayCount()
-		s.broadcastStatement(now, s.signer.SignRunEndWithRate(s.config.GetNetworkTime(), s.GetRate()))
-		s.actions.HasProgress = true
+		s.phase, s.stopCause, s.actions.HasProgress = phaseEnding, cause, true
+		s.broadcastStatement(now, s.signer.SignRunEnd(s.config.GetNetworkTime()))
+		s.requestEnd()
 	}
 }
 
-// HasEnded reports whether, after End, every relay has acknowledged the RunEnd as a witness, apart from those that the run never
-// reached. One that is restarting must get it too, to show it to the next publisher.
+// HasEnded reports whether, after End, every relay has acknowledged the RunEnd, apart from those that the run never reached.
 func (s *Stream) HasEnded() bool {
-	return s.phase == phaseStopped || !s.isChangingRoute() && s.countFeeds(func(feed *feed) bool {
-		return !feed.isRunEndWitness && (feed.state != feedDisconnected || len(feed.service) > 0)
+	return s.phase == phaseStopped || s.countFeeds(func(feed *feed) bool {
+		return !feed.hasRunEnd && (feed.state != feedDisconnected || len(feed.service) > 0)
 	}) == 0
 }
 
-// IsEndStored is HasEnded, except that one relay suffices: the next publisher asks them all.
+// IsEndStored reports whether the next publisher can find the run's end: on the ledger or, while that fails, on a relay.
 func (s *Stream) IsEndStored() bool {
-	return s.HasEnded() || s.countFeeds(func(feed *feed) bool { return feed.hasRunEnd }) > 0
+	return s.run.isEndRecorded || s.run.hasLedgerFailed && (s.HasEnded() || s.countFeeds(func(feed *feed) bool { return feed.hasRunEnd }) > 0)
 }
 
-// Stop frees the stream's memory and sends nothing more. Publish then fails with cause.
+// Stop frees the stream's memory, sends the relays nothing more, and records the run's end on the ledger. Publish then
+// fails with cause.
 func (s *Stream) Stop(cause error) {
 	if s.phase == phaseStopped {
 		return
 	}
-	isRequested := s.phase == phaseEnding && errors.Is(cause, s.stopCause)
+	if s.phase != phaseEnding {
+		s.requestEnd()
+	}
 	s.phase, s.stopCause, s.builder, s.actions.HasProgress = phaseStopped, cause, wire.BatchBuilder{}, true
 	for len(s.history.batches) > 0 {
-		s.removeOldestBatch()
-	}
-	if !isRequested && s.mayHaveOnlyProof() {
-		s.actions.ConfirmedProof = s.confirmation.lastProof
+		s.history.removeOldest()
 	}
 }
+
+func (s *Stream) stopAsSuperseded(reason string) {
+	s.Stop(fmt.Errorf("%w: %s", ErrSuperseded, reason))
+	s.addWarning("%w", s.stopCause)
+}
+
+// IsSuperseded reports whether another publisher has taken over the stream.
+func (s *Stream) IsSuperseded() bool { return errors.Is(s.stopCause, ErrSuperseded) }
 
 func (s *Stream) addWarning(format string, arguments ...any) {
 	s.actions.Warnings = append(s.actions.Warnings, fmt.Errorf(format, arguments...))

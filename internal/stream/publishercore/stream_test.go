@@ -34,9 +34,9 @@ func TestIdleStreamSendsAtOnceAndBusyStreamAtTheInterval(t *testing.T) {
 	p.runDueRound()
 	p.publishAll("b", "c")
 	w.advanceTime(stepDuration)
-	require.Equal(t, []string{"a"}, w.readStream(0, wire.Position{}))
+	require.Equal(t, []string{"a"}, w.readStream(0, 0))
 	w.advanceTime(batchInterval - stepDuration)
-	require.Equal(t, []string{"a", "b", "c"}, w.readStream(0, wire.Position{}))
+	require.Equal(t, []string{"a", "b", "c"}, w.readStream(0, 0))
 	require.Len(t, w.listFrames(0, wire.TypeBatch), 2)
 }
 
@@ -65,14 +65,11 @@ func TestBatchesGrowOnlyWhileNoRelayKeepsUp(t *testing.T) {
 
 	publishForASecond()
 	require.EqualValues(t, time.Second/batchInterval, publishForASecond(), "after recovery")
-	require.Equal(t, payloads, w.readStream(0, wire.Position{}))
+	require.Equal(t, payloads, w.readStream(0, 0))
 }
 
 func TestHeartbeatsFollowSilenceAndTheEndOfABurst(t *testing.T) {
 	w := newWorld(t)
-	for index := range w.relays {
-		w.relays[index].isWitness = true
-	}
 	p := w.startPublisher()
 	w.advanceTime(2*wire.GetHeartbeatInterval(epochLength) + time.Second)
 	require.Len(t, w.listFrames(0, wire.TypeHeartbeat), 3)
@@ -84,7 +81,7 @@ func TestHeartbeatsFollowSilenceAndTheEndOfABurst(t *testing.T) {
 			p.publishAll("a")
 		}
 		w.advanceTime(wire.BurstInterval)
-		require.Equal(t, expectedType, w.relays[0].latest.Type)
+		require.Equal(t, expectedType, w.relays[0].log.GetLatest().Type)
 	}
 	w.advanceTime(time.Second)
 	require.Len(t, w.listFrames(0, wire.TypeHeartbeat), 4)
@@ -120,8 +117,8 @@ func TestMajorityWithAGapGetsItResent(t *testing.T) {
 	p.publishAll(newPayloads(100, 10_000)...)
 	w.advanceTime(time.Second)
 	for index := range 3 {
-		w.relays[index].receiveFrame(w.relays[4].latest, w.relays[4].frames[len(w.relays[4].frames)-1])
-		require.NotZero(t, w.relays[index].gapEnd)
+		w.relays[index].receiveFrame(w.relays[4].log.GetLatest(), w.relays[4].frames[len(w.relays[4].frames)-1])
+		require.NotZero(t, w.relays[index].log.GetGapEnd())
 	}
 	p.connectRelays(0, 1, 2)
 	require.NoError(t, p.flushMessages())
@@ -140,7 +137,7 @@ func TestHalfOpenConnectionsLoseNothing(t *testing.T) {
 
 	p.connectRelays(0, 1, 2, 3, 4)
 	require.NoError(t, p.flushMessages())
-	require.Len(t, w.readStream(0, wire.Position{}), count)
+	require.Len(t, w.readStream(0, 0), count)
 }
 
 func TestLivenessPingsAndThenGivesUp(t *testing.T) {
@@ -178,7 +175,7 @@ func TestBurstLargerThanTheBudgetReachesEveryRelay(t *testing.T) {
 	require.NoError(t, p.flushMessages())
 	require.EqualValues(t, budgetSize, p.config.Budget.freeBytes.Load())
 	for relay := range relayCount {
-		require.Equal(t, payloads, w.readStream(relay, wire.Position{}))
+		require.Equal(t, payloads, w.readStream(relay, 0))
 	}
 }
 
@@ -190,7 +187,7 @@ func TestSlowMajorityCausesBackpressureAndNoLoss(t *testing.T) {
 	}
 	payloads := newPayloads(500, 10_000)
 	p.publishConfirmed(payloads...)
-	require.Equal(t, payloads, w.readStream(4, wire.Position{}))
+	require.Equal(t, payloads, w.readStream(4, 0))
 }
 
 func TestBlockedStreamsLeaveMemoryForOthers(t *testing.T) {
@@ -277,8 +274,8 @@ func TestStreamKeepsFlowingThroughAMinorityAndFlushFails(t *testing.T) {
 	p.connectRelays(1, 2, 3, 4)
 	w.advanceTime(time.Second)
 
-	require.Equal(t, payloads, w.readStream(0, wire.Position{Sequence: confirmed}))
-	require.Contains(t, w.readStream(1, wire.Position{}), "<missing>")
+	require.Equal(t, payloads, w.readStream(0, confirmed))
+	require.Contains(t, w.readStream(1, 0), "<missing>")
 	require.ErrorContains(t, p.flushMessages(), "buffer overflowed")
 	_, err := p.CheckConfirmation(confirmed)
 	require.NoError(t, err)
@@ -290,13 +287,13 @@ func TestRestartedRelayGetsRecentHistory(t *testing.T) {
 	p := w.startPublisher()
 	p.publishConfirmed(newPayloads(1500, 10_000)...)
 	w.restartRelays(0)
-	w.waitUntil(func() bool { return w.relays[0].head == p.history.head })
-	require.InEpsilon(t, maxReplayBytes, len(w.readStream(0, wire.Position{}))*10_000, 0.02)
+	w.waitUntil(func() bool { return w.relays[0].log.GetHead() == p.history.head })
+	require.InEpsilon(t, maxReplayBytes, len(w.readStream(0, 0))*10_000, 0.02)
 
 	w.advanceTime(wire.GetRetentionTime(epochLength) + wire.GetHeartbeatInterval(epochLength))
 	require.Zero(t, p.history.getSize())
 	w.restartRelays(0)
-	w.waitUntil(func() bool { return w.relays[0].head == p.history.head })
+	w.waitUntil(func() bool { return w.relays[0].log.GetHead() == p.history.head })
 }
 
 func TestRefusingRelayIsAttachedAgain(t *testing.T) {
@@ -307,7 +304,7 @@ func TestRefusingRelayIsAttachedAgain(t *testing.T) {
 	w.advanceTime(time.Minute)
 	w.relays[0].isRefusing = false
 	w.advanceTime(ProgressTimeout + time.Second)
-	require.Equal(t, []string{"a"}, w.readStream(0, wire.Position{}))
+	require.Equal(t, []string{"a"}, w.readStream(0, 0))
 }
 
 func TestServiceLeavesOutTheTimeOfASilentRelay(t *testing.T) {

@@ -11,9 +11,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 const (
@@ -31,63 +32,26 @@ var (
 	errClosed    = errors.New("closed")
 )
 
-// modelRelay is the relay's side of the publisher link, as stream.proto specifies it, for one stream.
+// modelRelay is a relay's log for one stream, and the frames that it has taken.
 type modelRelay struct {
-	latest                 wire.Header
-	proof                  wire.HeadProof
-	head, gapAfter, gapEnd protocol.Sequence
-	frames                 []wire.Frame
-	// route is zero unless the relay has learned of a move.
-	route Route
-	// log supplies fork_end, unless omitsForkEnd is set as for a relay of the second release.
-	log          streamlog.Log
-	omitsForkEnd bool
+	log    relaycore.Log
+	frames []wire.Frame
 
-	isRefusing, hasLeft, hasBackpressure, isWitness, mayHaveForgotten bool
+	isRefusing, hasBackpressure bool
 }
 
-// receiveFrame reports whether the answer must carry a head proof.
-func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
-	if !r.isRefusing && !r.hasLeft {
-		r.log.Append(header, frame, protocol.NewTimestamp(header.GetPublishTime()))
-		if header.GetRun() == r.latest.GetRun() { // A duplicate counts too.
-			r.isWitness, r.mayHaveForgotten = true, false
-		}
+func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) {
+	if !r.isRefusing && r.log.AppendFromPublisher(header, frame, protocol.NewTimestamp(header.GetPublishTime())) <= relaycore.AcceptedAfterGap {
+		r.frames = append(r.frames, frame)
 	}
-	isOtherRun := header.GetRun() != r.latest.GetRun()
-	if header.Type == wire.TypeBatch && header.Previous.Sequence == r.gapAfter && header.FirstSequence <= r.gapEnd {
-		if r.gapAfter = header.GetHead().Sequence; r.gapAfter == r.gapEnd {
-			r.gapEnd = 0
-		}
-	}
-	if r.isRefusing || r.hasLeft || !header.IsAfter(r.latest) || (isOtherRun && header.GetRun().Generation == r.latest.GetRun().Generation) {
-		return isOtherRun || header.Type == wire.TypeRunEnd
-	}
-	if header.Previous.Sequence > r.head {
-		r.gapAfter, r.gapEnd = r.head, header.Previous.Sequence
-	}
-	r.latest, r.proof, r.head = header, wire.NewHeadProof(frame), max(r.head, header.GetHead().Sequence)
-	r.frames, r.isWitness, r.mayHaveForgotten = append(r.frames, frame), true, false
-	return isOtherRun || header.Type == wire.TypeRunEnd
 }
 
-func (r *modelRelay) newAck(hasProof bool) *apiv1.StreamAck {
-	if r.hasLeft {
-		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, HeadProof: r.proof}
-	}
+func (r *modelRelay) newAck() *apiv1.StreamAck {
 	if r.isRefusing {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
-	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure, Witness: r.isWitness, MayHaveForgotten: r.mayHaveForgotten}
-	if hasProof {
-		ack.HeadProof = r.proof
-	}
-	if !r.omitsForkEnd {
-		ack.ForkEnd = new(uint64(r.log.GetForkEnd()))
-	}
-	for _, relay := range r.route.Relays {
-		ack.RouteVersion, ack.RelayIds = r.route.Version, append(ack.RelayIds, uint32(relay))
-	}
+	ack := r.log.NewStreamAck(true)
+	ack.Backpressure = r.hasBackpressure
 	return ack
 }
 
@@ -98,17 +62,16 @@ type modelLink struct {
 	// turnInterval, when not 0, is the time between two calls of AppendFrames.
 	turnInterval time.Duration
 	nextTurnAt   time.Time
-	// acknowledgedClaimCount counts Requests.AcknowledgedClaim.
-	acknowledgedClaimCount int
 }
 
 // world runs publishers of one stream and its relays in virtual time.
 type world struct {
-	t            require.TestingT
-	now          time.Time
-	relays       [maxRelayCount]modelRelay
-	publishers   []*testPublisher
-	isTimeShared bool
+	t          require.TestingT
+	now        time.Time
+	relays     [maxRelayCount]modelRelay
+	publishers []*testPublisher
+	// log is the ledger's.
+	log apiv1.RunLog
 }
 
 type testPublisher struct {
@@ -118,14 +81,15 @@ type testPublisher struct {
 	warnings []error
 	cadence  Cadence
 	// roundAt is zero while no round is scheduled.
-	roundAt time.Time
+	roundAt                         time.Time
+	needsLedger, isCutOffFromLedger bool
 }
 
 func newWorld(t require.TestingT) *world { return &world{t: t, now: time.Unix(1_800_000_000, 0)} }
 
 func getRelayID(index int) protocol.RelayID { return protocol.RelayID(index + 1) }
 
-// addPublisher returns a publisher without a disk or the ledger's time, and connects it to the given relays.
+// addPublisher returns a publisher, and connects it to the given relays.
 func (w *world) addPublisher(configure func(*Config, *Route), relays ...int) *testPublisher {
 	secret, err := payloadkey.NewPublisherSecret(publisherKey, serviceKey.Public())
 	require.NoError(w.t, err)
@@ -133,7 +97,7 @@ func (w *world) addPublisher(configure func(*Config, *Route), relays ...int) *te
 	config := Config{
 		Key: publisherKey, RunID: wire.RunID(len(w.publishers) + 1), EpochLength: epochLength,
 		Budget: NewBudget(128 << 20), GetNetworkTime: func() time.Time { return w.now },
-		IsTimeCorroborated: func() bool { return true }, GetSharedTime: func() (time.Time, bool) { return w.now, w.isTimeShared },
+		IsTimeCorroborated: func() bool { return true }, Verifier: wiretest.Stream{Key: publisherKey}.NewVerifier(),
 	}
 	if configure != nil {
 		configure(&config, &route)
@@ -165,17 +129,6 @@ func (w *world) restartRelays(relays ...int) {
 	}
 }
 
-// copyFrames lets the relays follow the peer at index source.
-func (w *world) copyFrames(source int, relays ...int) {
-	for _, frame := range w.relays[source].frames {
-		header, err := frame.DecodeHeader()
-		require.NoError(w.t, err)
-		for _, index := range relays {
-			w.relays[index].receiveFrame(header, frame)
-		}
-	}
-}
-
 func (w *world) advanceTime(duration time.Duration) {
 	for end := w.now.Add(duration); w.now.Before(end); {
 		for _, p := range w.publishers {
@@ -187,6 +140,7 @@ func (w *world) advanceTime(duration time.Duration) {
 			if deadline := p.GetDeadline(); !deadline.IsZero() && !w.now.Before(deadline) {
 				p.Tick(w.now)
 			}
+			p.exchangeRuns()
 			for index := range p.links {
 				p.takeActions()
 				p.runTurn(index)
@@ -207,10 +161,10 @@ func (w *world) waitUntil(condition func() bool) time.Duration {
 }
 
 // readStream returns what a subscriber of one relay sees, with a marker for each frame that is not contiguous.
-func (w *world) readStream(relay int, head wire.Position) (payloads []string) {
+func (w *world) readStream(relay int, head protocol.Sequence) (payloads []string) {
 	secret, err := payloadkey.NewIssuerSecret(serviceKey, publisherKey.Public())
 	require.NoError(w.t, err)
-	verifier := wire.NewVerifier(protocol.NetworkID{}, protocol.StreamScope{}, 0, publisherKey.Public(), identity.PublicKey{})
+	verifier := wire.NewVerifier(protocol.NetworkID{}, protocol.StreamScope{}, 0, publisherKey.Public())
 	for _, frame := range w.listFrames(relay, wire.TypeBatch) {
 		header, err := verifier.VerifyFrame(frame)
 		require.NoError(w.t, err)
@@ -246,6 +200,7 @@ func (p *testPublisher) takeActions() {
 	if actions.HasOpenedBatch && p.roundAt.IsZero() {
 		p.roundAt = p.world.now.Add(p.cadence.ScheduleRound(p.world.now))
 	}
+	p.needsLedger = p.needsLedger || actions.NeedsLedger
 	p.warnings = append(p.warnings, actions.Warnings...)
 	for _, relay := range actions.Writable {
 		p.links[relay-1].isWritable = true
@@ -258,22 +213,19 @@ func (p *testPublisher) runTurn(index int) {
 		return
 	}
 	link.isWritable, link.nextTurnAt = false, w.now.Add(link.turnInterval)
-	buffer, requests := p.AppendFrames(w.now, getRelayID(index), nil)
-	if requests.AcknowledgedClaim {
-		link.acknowledgedClaimCount++
-	}
+	buffer, _ := p.AppendFrames(w.now, getRelayID(index), nil)
 	if link.isSilent {
 		return
 	}
-	hasProof := requests.Attach
 	for len(buffer) > 0 {
 		frame, err := wire.SplitFrame(buffer)
 		require.NoError(w.t, err)
 		header, err := frame.DecodeHeader()
 		require.NoError(w.t, err)
-		buffer, hasProof = buffer[len(frame):], relay.receiveFrame(header, frame) || hasProof
+		buffer = buffer[len(frame):]
+		relay.receiveFrame(header, frame)
 	}
-	_ = p.HandleAck(w.now, getRelayID(index), relay.newAck(hasProof))
+	_ = p.HandleAck(w.now, getRelayID(index), relay.newAck())
 }
 
 func (p *testPublisher) connectRelays(relays ...int) {
@@ -334,6 +286,23 @@ func (p *testPublisher) publishConfirmed(payloads ...string) {
 
 func (p *testPublisher) closeCleanly() {
 	p.End(p.world.now, errClosed)
-	p.world.waitUntil(p.HasEnded)
+	p.world.waitUntil(func() bool { return p.HasEnded() && p.IsEndStored() })
 	p.Stop(errClosed)
+}
+
+func (p *testPublisher) exchangeRuns() {
+	w, now := p.world, protocol.NewTimestamp(p.world.now)
+	if p.takeActions(); !p.needsLedger {
+		return
+	} else if p.isCutOffFromLedger {
+		p.HandleLedgerFailure(w.now)
+		return
+	}
+	update := p.GetRunUpdate()
+	runlog.StartRun(&w.log, update.GetStart(), now, runlog.DefaultMaxOffline.Milliseconds())
+	for _, ended := range update.GetEnds() {
+		runlog.EndRun(&w.log, ended)
+	}
+	p.needsLedger = false
+	p.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: now, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
 }

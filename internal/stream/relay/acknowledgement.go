@@ -62,14 +62,10 @@ func (l *publisherLink) sendAck() {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(l.pendingAcks)), maxStreamsPerAck) {
 		ack := apiv1.Ack{TimeMs: l.shard.server.config.Now().UnixMilli()}
 		for _, id := range ids {
-			if streamAck := l.newStreamAck(id, l.pendingAcks[id]); streamAck != nil {
-				ack.Streams = append(ack.Streams, streamAck)
-				delete(l.pendingAcks, id)
-			}
+			ack.Streams = append(ack.Streams, l.newStreamAck(id, l.pendingAcks[id]))
+			delete(l.pendingAcks, id)
 		}
-		if len(ack.Streams) > 0 {
-			output = append(output, wire.EncodeControl(wire.TypeAck, &ack)...)
-		}
+		output = append(output, wire.EncodeControl(wire.TypeAck, &ack)...)
 	}
 	for _, nonce := range l.pendingPongs {
 		output = append(output, wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: nonce})...)
@@ -79,7 +75,6 @@ func (l *publisherLink) sendAck() {
 	}
 }
 
-// newStreamAck returns nil until the run file has the stream's run, or its write is overdue.
 func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *apiv1.StreamAck {
 	ack := &apiv1.StreamAck{StreamId: uint32(id)}
 	st, err := l.shard.server.getStream(id)
@@ -90,42 +85,11 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 	switch {
 	case err != nil || st.isClosed:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
-		if err == nil && st.route.Load().publisherKey == l.key && !st.mayHaveForgotten {
-			ack.HeadProof = st.log.ProveRun()
-		}
-	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
+	case !st.route.Load().acceptsPublisher(l.key, l.shard.server.config.Now()) || detail&ackInvalidSignature != 0:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
 	default:
-		ack.Head, ack.GapEnd, ack.ForkEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd()), new(uint64(st.log.GetForkEnd()))
-		if runFile := &l.shard.server.runFile; !st.isRunStoredLocked() {
-			if runFile.requestWrite(); !runFile.isOverdue.Load() {
-				return nil
-			}
-			if st.stored.run != st.log.GetRun() { // After a crash the relay would deny this run, so it confirms nothing.
-				ack.GapEnd, st.isConfirmationWithheld = ack.Head, true
-			}
-		}
-		ack.Stalled, ack.Backpressure, ack.Witness, ack.MayHaveForgotten = st.isStalled, st.laggingCount > 0, st.isWitness, st.mayHaveForgotten
-		needsProof := detail&ackWithProof != 0 || st.publisher != l
-		if needsProof {
-			ack.HeadProof = st.log.ProveRun()
-		}
-		current := st.route.Load()
-		if needsProof || st.statedRouteVersion != current.GetRouteVersion() {
-			ack.RouteVersion, ack.RelayIds = current.GetRouteVersion(), current.listRelayIDs()
-		}
-		if st.publisher == l {
-			st.statedRouteVersion = current.GetRouteVersion()
-		}
+		ack = st.log.NewStreamAck(detail&ackWithProof != 0 || st.publisher != l)
+		ack.StreamId, ack.Stalled, ack.Backpressure = uint32(id), st.isStalled, st.laggingCount > 0
 	}
 	return ack
-}
-
-func (r *route) listRelayIDs() (ids []uint32) {
-	for _, endpoint := range r.GetRelays() {
-		if endpoint.GetRelayId() != 0 {
-			ids = append(ids, endpoint.GetRelayId())
-		}
-	}
-	return ids
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // maxLimitedHolders is the number of handshakes that it takes to make a relay forget what it sent for a limited ticket.
@@ -45,13 +45,13 @@ func (f *feed) isPaused() bool {
 }
 
 // limitChunk counts and returns the batches of chunk that the ticket covers, and at least one.
-func (f *feed) limitChunk(chunk streamlog.Chunk) streamlog.Chunk {
+func (f *feed) limitChunk(chunk relaycore.Chunk) relaycore.Chunk {
 	limited := chunk
 	limited.Frames, limited.BatchCount, limited.MessageCount = nil, 0, 0
 	for isCovered := true; isCovered && len(limited.Frames) < len(chunk.Frames); {
 		frame, _ := wire.SplitFrame(chunk.Frames[len(limited.Frames):]) // The log holds only whole, verified frames.
 		header, _ := frame.DecodeHeader()
-		limited.Frames, limited.Last = slices.Clip(chunk.Frames[:len(limited.Frames)+len(frame)]), header.GetHead().Sequence
+		limited.Frames, limited.Last = slices.Clip(chunk.Frames[:len(limited.Frames)+len(frame)]), header.GetHead()
 		limited.BatchCount, limited.MessageCount = limited.BatchCount+1, limited.MessageCount+header.MessageCount
 		isCovered = f.batchLimit.sentCount.Add(1) < f.batchLimit.maxCount
 	}

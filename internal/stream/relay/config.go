@@ -7,7 +7,6 @@ package relay
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,22 +30,6 @@ type Config struct {
 	// Listener supplies the clients. The Server closes it, as does a failed Start.
 	Listener Listener
 	Limits   Limits
-	// RunFile stores each stream's highest run, so that a restarted relay confirms no superseded publisher. Empty stores
-	// nothing.
-	RunFile string
-	// RunDigestPath is on a file system in memory, which no disk image includes. It shows that RunFile is the last one
-	// written. Without it a restarted relay is no witness.
-	RunDigestPath string
-	// writeRunFile replaces durable.WriteFile in tests.
-	writeRunFile func(path string, content []byte) error
-	// runWriteTimeout replaces the constant of that name in tests, unless it is zero.
-	runWriteTimeout time.Duration
-
-	// GetRoute returns the ledger's route of a stream that the relay has left, or nil if the stream is not open. Without
-	// it, the relay starts no ProofExchange.
-	GetRoute func(context.Context, protocol.StreamID) (*apiv1.StreamRoute, error)
-	// GetStream returns the ledger's record of a stream for which GetRoute has returned nil, or nil if there is none.
-	GetStream func(context.Context, protocol.StreamID) (*apiv1.Stream, error)
 
 	// OnLossReport receives each verified loss report, from one goroutine. Reports that arrive while it is
 	// blocked are queued up to a limit and then discarded.

@@ -47,12 +47,9 @@ type connection struct {
 
 // refusal is an error that ends a connection with a specific close code.
 type refusal struct {
-	code            apiv1.CloseCode
-	reason          string
-	headProof       wire.HeadProof
-	branchProofs    [][]byte
-	isHeadUncertain bool
-	maxRelayCount   int
+	code      apiv1.CloseCode
+	reason    string
+	headProof wire.HeadProof
 }
 
 func newRefusal(code apiv1.CloseCode, format string, arguments ...any) *refusal {
@@ -65,8 +62,7 @@ func (r *refusal) Error() string { return r.reason }
 func newCloseFrame(cause error) *apiv1.Close {
 	frame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause)}
 	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
-		frame.Code, frame.HeadProof, frame.HeadUncertain = refused.code, refused.headProof, refused.isHeadUncertain
-		frame.BranchProofs, frame.MaxRelayCount = refused.branchProofs, uint32(refused.maxRelayCount)
+		frame.Code, frame.HeadProof = refused.code, refused.headProof
 	}
 	return frame
 }

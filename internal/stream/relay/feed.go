@@ -1,14 +1,13 @@
 package relay
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 const (
@@ -34,9 +33,7 @@ type feed struct {
 	minPublishTime protocol.Timestamp
 	// frameCount is the log's count of frames when the client last learned of the latest one.
 	frameCount uint64
-	// branchVersion is the branchSet.announcedVersion that the client has been sent, or does not need.
-	branchVersion uint64
-	isLive        bool
+	isLive     bool
 	// isStalled is the status that the client was last told.
 	isStalled bool
 	isPeer    bool
@@ -67,10 +64,10 @@ type queuedFrame struct {
 
 // streamView is one consistent reading of a stream for a feed.
 type streamView struct {
-	chunk                             streamlog.Chunk
+	chunk                             relaycore.Chunk
 	head, floor                       protocol.Sequence
 	emptyFrame                        wire.Frame
-	frameCount, branchVersion         uint64
+	frameCount                        uint64
 	hasPublisher, isStalled, isClosed bool
 }
 
@@ -79,7 +76,6 @@ func (st *stream) readView(after, until protocol.Sequence) (view streamView) {
 	defer st.mutex.Unlock()
 	view.chunk, view.head, view.floor = st.log.ReadChunk(after, until), st.log.GetHead(), st.log.GetFloor()
 	view.emptyFrame, view.frameCount = st.log.GetEmptyFrame()
-	view.branchVersion = st.branches.announcedVersion
 	view.hasPublisher, view.isStalled, view.isClosed = st.hasPublisher, st.isStalled, st.isClosed
 	return view
 }
@@ -91,35 +87,23 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	st := f.stream
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	switch mode.GetStart() {
-	case apiv1.Start_START_NEW, apiv1.Start_START_REPAIR_ONLY:
-		f.cursor = st.log.GetHead()
-	case apiv1.Start_START_AFTER:
-		f.cursor = max(protocol.Sequence(mode.GetAfterSequence()), st.log.GetFloor())
-		if oldest := st.log.GetOldestCursor(); f.cursor < oldest && !f.awaitsFillLocked() {
-			f.cursor = oldest
-		}
-	case apiv1.Start_START_LATEST:
-		f.cursor = st.log.GetLatestCursor()
-	default:
-		return nil, fmt.Errorf("%w: unknown start %d", wire.ErrMalformedFrame, mode.GetStart())
+	ack, err := st.log.NewSubscribeAck(mode, f.awaitsFillLocked)
+	if err != nil {
+		return nil, err
 	}
-	proof := st.log.ProveHead()
-	if f.minPublishTime = 0; mode.GetStart() == apiv1.Start_START_NEW && len(proof) == 0 {
+	f.cursor = protocol.Sequence(ack.GetAfterSequence())
+	if !f.isPeer && st.log.RecordCursor(f.cursor, protocol.NewTimestamp(st.server.config.Now())) && st.publisher != nil {
+		st.publisher.postAck(st.id)
+	}
+	if f.minPublishTime = 0; mode.GetStart() == apiv1.Start_START_NEW && len(ack.HeadProof) == 0 {
 		f.minPublishTime = protocol.NewTimestamp(st.server.config.Now()).Add(-st.route.Load().getDeadline())
-	}
-	if f.branchVersion = 0; mode.GetStart() != apiv1.Start_START_AFTER {
-		f.branchVersion = st.branches.announcedVersion // Those branches precede the subscription.
 	}
 	f.startedAfter, f.backlogEnd, f.isStalled = f.cursor, st.log.GetHead(), st.isStalled
 	_, f.frameCount = st.log.GetEmptyFrame()
 	if f.isLive = mode.GetStart() != apiv1.Start_START_REPAIR_ONLY; f.isLive {
 		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
 	}
-	ack := &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor), HeadRestored: st.isHeadRestored || st.isClosed}
-	if ack.AfterProof = st.log.ProveMessage(protocol.Sequence(mode.GetResumedSequence())); !f.isLive || mode.GetStart() == apiv1.Start_START_AFTER {
-		ack.BranchProofs = st.branches.listAnnouncedProofs()
-	}
+	ack.Stalled, ack.HeadRestored = f.isStalled, ack.HeadRestored || st.isClosed
 	return ack, nil
 }
 
@@ -146,7 +130,7 @@ func (f *feed) handleWritable() { f.flush() }
 // flush sends what is due. After about one chunk it leaves the rest to a later turn, so that no feed delays the others.
 func (f *feed) flush() {
 	for sentBytes := 0; !f.hasSentClose; {
-		if sentBytes >= streamlog.MaxChunkBytes {
+		if sentBytes >= relaycore.MaxChunkBytes {
 			f.fanOut.schedule()
 			return
 		}
@@ -177,8 +161,6 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 	case f.isLive && f.isStalled != f.isStalledIn(&view) && !view.isClosed && f.shard.server.ctx.Err() == nil:
 		f.isStalled = !f.isStalled
 		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})
-	case f.branchVersion != view.branchVersion && f.isLive && !f.isPeer && len(f.queue) == 0:
-		f.queueBranchProofs(&view)
 	case f.isPaused() && f.cursor < view.head && (len(f.queue) == 0 || f.cursor < f.queue[0].head):
 		return 0, false
 	case view.chunk.Last != 0:
@@ -221,7 +203,7 @@ func (f *feed) isStalledIn(view *streamView) bool {
 }
 
 // sendLiveChunk reports false for a backlog that must wait for its turn in the replayQueue, and for a gap that peers may fill.
-func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
+func (f *feed) sendLiveChunk(chunk relaycore.Chunk) bool {
 	if len(chunk.Frames) == 0 {
 		if f.minPublishTime == 0 && !f.mustDeclareGap(chunk) {
 			return false
@@ -260,7 +242,7 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 }
 
 // skipOldBatches moves the cursor past the leading batches of chunk that precede minPublishTime.
-func (f *feed) skipOldBatches(chunk streamlog.Chunk) {
+func (f *feed) skipOldBatches(chunk relaycore.Chunk) {
 	for frames := chunk.Frames; len(frames) > 0; {
 		frame, _ := wire.SplitFrame(frames) // The log holds only whole, verified frames.
 		header, _ := frame.DecodeHeader()
@@ -268,13 +250,13 @@ func (f *feed) skipOldBatches(chunk streamlog.Chunk) {
 			f.minPublishTime = 0
 			return
 		}
-		f.cursor, frames = header.GetHead().Sequence, frames[len(frame):]
+		f.cursor, frames = header.GetHead(), frames[len(frame):]
 		f.startedAfter = f.cursor
 	}
 }
 
 // updateLagging runs only after a write, so a client that has stopped reading never starts backpressure.
-func (f *feed) updateLagging(sent streamlog.Chunk) {
+func (f *feed) updateLagging(sent relaycore.Chunk) {
 	now := f.stream.server.config.Now()
 	startBytes, stopBytes := f.stream.getLagLimits()
 	switch isLagging := !f.laggedAt.IsZero(); {

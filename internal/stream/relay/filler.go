@@ -14,8 +14,8 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // fillTimeout bounds one peer's answer. The batches that it has sent by then are kept.
@@ -56,12 +56,12 @@ func (st *stream) checkFillerLocked(now time.Time) {
 	}
 }
 
-// awaitsFillLocked requests the messages above the feed's cursor, and reports whether peers are being asked. A peer's
+// awaitsFillLocked requests the messages above cursor, and reports whether peers are being asked. A peer's
 // feed does not wait, because that peer asks the others itself.
-func (f *feed) awaitsFillLocked() bool {
+func (f *feed) awaitsFillLocked(cursor protocol.Sequence) bool {
 	st := f.stream
-	if !f.isPeer && f.cursor < st.filler.floor {
-		st.filler.floor = f.cursor
+	if !f.isPeer && cursor < st.filler.floor {
+		st.filler.floor = cursor
 		st.requestFillLocked()
 	}
 	return !f.isPeer && st.filler.isRunning
@@ -69,7 +69,7 @@ func (f *feed) awaitsFillLocked() bool {
 
 // mustDeclareGap lets a feed wait for half of the stream's deadline, so that the batches behind the gap are not late.
 // When it returns false, the feed is flushed again later.
-func (f *feed) mustDeclareGap(gap streamlog.Chunk) bool {
+func (f *feed) mustDeclareGap(gap relaycore.Chunk) bool {
 	st, now := f.stream, f.stream.server.config.Now()
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
@@ -79,7 +79,7 @@ func (f *feed) mustDeclareGap(gap streamlog.Chunk) bool {
 	if f.gapReachedAt.IsZero() {
 		f.gapReachedAt = now
 	}
-	return !f.awaitsFillLocked() || now.Sub(f.gapReachedAt) >= st.route.Load().getDeadline()/2
+	return !f.awaitsFillLocked(f.cursor) || now.Sub(f.gapReachedAt) >= st.route.Load().getDeadline()/2
 }
 
 func (st *stream) fillGaps() {
@@ -96,7 +96,7 @@ func (st *stream) fillGaps() {
 }
 
 // startFillRound returns the gaps of the next round, or none to stop. hasFailed describes the round before.
-func (st *stream) startFillRound(hasFailed bool) (gaps []streamlog.Gap) {
+func (st *stream) startFillRound(hasFailed bool) (gaps []relaycore.Gap) {
 	f, now := &st.filler, st.server.config.Now()
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
@@ -112,15 +112,15 @@ func (st *stream) startFillRound(hasFailed bool) (gaps []streamlog.Gap) {
 }
 
 // findRemainder returns gap from its first message that is still missing.
-func (st *stream) findRemainder(gap streamlog.Gap) (remainder streamlog.Gap, isFound bool) {
+func (st *stream) findRemainder(gap relaycore.Gap) (remainder relaycore.Gap, isFound bool) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	first, isFound := st.log.FindGap(gap.After)
-	return streamlog.Gap{After: first.After, Until: gap.Until}, isFound && first.After < gap.Until
+	return relaycore.Gap{After: first.After, Until: gap.Until}, isFound && first.After < gap.Until
 }
 
 // fillGap asks followedPeerCount peers at a time. It reports whether the gap is filled or every peer is exhausted.
-func (st *stream) fillGap(gap streamlog.Gap) (isFinal bool) {
+func (st *stream) fillGap(gap relaycore.Gap) (isFinal bool) {
 	ctx, cancel := context.WithCancel(st.server.ctx)
 	defer cancel()
 	var requests errgroup.Group
@@ -143,7 +143,7 @@ func (st *stream) fillGap(gap streamlog.Gap) (isFinal bool) {
 }
 
 // fetchRange returns nil once the peer is exhausted.
-func (st *stream) fetchRange(ctx context.Context, peer *apiv1.RelayEndpoint, gap streamlog.Gap) error {
+func (st *stream) fetchRange(ctx context.Context, peer *apiv1.RelayEndpoint, gap relaycore.Gap) error {
 	if err := st.server.fillLimiter.Wait(ctx); err != nil {
 		return err
 	}
@@ -173,32 +173,28 @@ func (st *stream) fetchRange(ctx context.Context, peer *apiv1.RelayEndpoint, gap
 }
 
 // fillBatch takes a RepairData frame that must continue remainder, and advances remainder past it.
-func (st *stream) fillBatch(repairData wire.Frame, remainder *streamlog.Gap) error {
+func (st *stream) fillBatch(repairData wire.Frame, remainder *relaycore.Gap) error {
 	_, frame, err := relayclient.DecodeRepairData(repairData)
 	if err != nil {
 		return err
 	}
 	verified := st.route.Load()
-	header, err := verified.backlogVerifier.VerifyFrame(frame)
+	header, err := verified.verifier.VerifyFrame(frame)
 	if err != nil {
 		return err
 	}
-	if header.GetHead().Sequence <= remainder.After || header.FirstSequence > remainder.Until {
+	if header.GetHead() <= remainder.After || header.FirstSequence > remainder.Until {
 		return fmt.Errorf("peer sent first sequence %d, expected a batch of (%d, %d]", header.FirstSequence, remainder.After, remainder.Until)
 	}
-	remainder.After = header.GetHead().Sequence
+	remainder.After = header.GetHead()
 	now := st.server.config.Now()
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	if st.isClosed || st.route.Load().publisherKey != verified.publisherKey {
 		return nil
 	}
-	if header.HasReplacedKey {
-		// A subscriber may know of an earlier run of the current key, and would blame this relay for a batch that it revokes.
-		if !st.log.MayFillWithReplacedKey(header, protocol.NewTimestamp(now)) {
-			return nil
-		}
-		st.keyStart = max(st.keyStart, header.GetHead().Sequence)
+	if header.HasReplacedKey && st.log.Classify(header, protocol.NewTimestamp(now)) != relaycore.Filled {
+		return nil // The key may have leaked, so it extends no run.
 	}
 	st.appendFrameLocked(header, frame, nil, now)
 	return nil

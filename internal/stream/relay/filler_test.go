@@ -103,42 +103,29 @@ func TestPublisherFillsAGapButAnotherRunOfItsGenerationDoesNot(t *testing.T) {
 	publisher := f.startPublisher(0)
 	batches := signBatches(publisher.run, 3, 20)
 	publisher.publishFrames(batches[2])
-	otherRun := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 99}, wire.Position{}, true)
+	otherRun := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 99}, 0, true)
 	require.EqualValues(t, base+2, publisher.publishFrames(signBatches(otherRun, 2, 20)...).GetGapEnd())
 	require.Zero(t, publisher.publishFrames(batches[:2]...).GetGapEnd())
 	f.subscribeAt(0, startAfter(0)).expectFrames(batches...)
 }
 
-func TestRelayFillsAGapWithTheReplacedKeyOnlyUpToTheRunThatItFollowed(t *testing.T) {
+func TestRelayFillsAGapWithTheReplacedKeyOnlyUpToItsLastGeneration(t *testing.T) {
 	f := newFixtureWithDeadline(t, 2)
 	followed := f.startPublisher(1)
 	batches := followed.publishBatches(3)
 	lagging, _ := f.attachRun(0, nil)
 	lagging.publishFrames(batches[0])
-	// It may be a thief's run, which a run of the next key revokes.
+	// The ledger has not registered this run, which may be a thief's.
 	unseen := followed.run.StartNextRun(false)
 	unseenBatch := signBatches(unseen, 1, 20)
 	f.addScriptedPeer(wire.EncodeControl(wire.TypeRepairData, &apiv1.RepairData{Frame: unseenBatch[0]}), wire.EncodeControl(wire.TypeRepairEnd, &apiv1.RepairEnd{Head: 1 << 62}))
 
 	f.replacePublisherKey()
-	last := unseen.GetNextHeader()
-	run := f.getStream().StartRun(wire.Run{Generation: last.GetRun().Generation + 1, ID: 1}, last.Previous, false)
+	run := f.getStream().StartRun(wire.Run{Generation: unseen.GetNextHeader().GetRun().Generation + 1, ID: 1}, unseen.GetNextHeader().Previous, false)
 	successor, _ := f.attachRun(0, run)
 	current := successor.publishBatches(1)
 	f.waitUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount >= 4 })
 	repairing := f.subscribeAt(0, repairOnly)
-	repairing.requestRepair(1, base, run.GetNextHeader().Previous.Sequence)
+	repairing.requestRepair(1, base, run.GetNextHeader().Previous)
 	repairing.expectRepair(1, append(batches, current...)...)
-
-	f.replacePublisherKey()
-	// Until the last peer has answered the filler, a feed starts below the gap and declares it.
-	var subscriber *client
-	for ctx := f.newContext(); subscriber == nil || subscriber.ack.GetAfterSequence() == uint64(base+3); time.Sleep(10 * time.Millisecond) {
-		require.NoError(t, ctx.Err())
-		if subscriber != nil {
-			subscriber.Close()
-		}
-		subscriber = f.subscribeAt(0, startAfter(0))
-	}
-	subscriber.expectFramesAmongStatuses(current...)
 }

@@ -67,7 +67,6 @@ func newFixture(t testing.TB, relayCount int, options ...func(*fixtureConfig)) *
 			relay.Config{Network: testNetwork, Key: key, EpochLength: testEpochLength, Logger: logger, Now: f.getTime},
 			relay.ListenerConfig{Key: key, Address: "127.0.0.1:0", WebSocketAddress: "127.0.0.1:0", Logger: logger},
 		}
-		config.DisableRunWriteTimeout()
 		for _, apply := range options {
 			apply(&config)
 		}

@@ -12,8 +12,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 const (
@@ -206,15 +206,15 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 		p.setCurrentLocked(!p.isStalled)
 		return nil
 	}
-	header, err := p.route.backlogVerifier.VerifyFrame(frame)
+	header, err := p.route.verifier.VerifyFrame(frame)
 	if err != nil {
 		return err
 	}
 	if !header.IsAfter(p.latest) {
 		return fmt.Errorf("peer sent first sequence %d out of order", header.FirstSequence)
 	}
-	if header.Previous.Sequence <= p.contiguousUntil {
-		p.contiguousUntil = max(p.contiguousUntil, header.GetHead().Sequence)
+	if header.Previous <= p.contiguousUntil {
+		p.contiguousUntil = max(p.contiguousUntil, header.GetHead())
 	}
 	if p.latest = header; header.HasReplacedKey {
 		return nil // An honest peer may retain it.
@@ -232,8 +232,8 @@ func (p *followedPeer) appendFrame(header wire.Header, frame wire.Frame) error {
 	if st.isClosed || st.route.Load().publisherKey != p.route.publisherKey {
 		return fmt.Errorf("stream %d was closed or has another publisher key", st.id)
 	}
-	if header.Previous.Sequence > p.contiguousUntil && st.log.Classify(header, protocol.NewTimestamp(now)) == streamlog.AcceptedAfterGap && !p.confirmGapLocked() {
-		return fmt.Errorf("peer continued after sequence %d, expected %d", header.Previous.Sequence, st.log.GetHead())
+	if header.Previous > p.contiguousUntil && st.log.Classify(header, protocol.NewTimestamp(now)) == relaycore.AcceptedAfterGap && !p.confirmGapLocked() {
+		return fmt.Errorf("peer continued after sequence %d, expected %d", header.Previous, st.log.GetHead())
 	}
 	outcome := st.appendFrameLocked(header, frame, nil, now)
 	st.lateLink.recordFrame(p.route, header, outcome, p.peer.GetRelayId(), now)

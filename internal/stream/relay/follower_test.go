@@ -65,8 +65,7 @@ func TestRelayWithAProofOfTheNextRunFollowsItsOnlyCurrentPeer(t *testing.T) {
 	cut := f.startPublisher(0)
 	cut.publishFrames(batches[0])
 	cut.Close()
-	_, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{HeadProof: wire.NewHeadProof(batches[2])})
-	require.NoError(t, err)
+	f.subscribeAt(0, nil)
 	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 3 })
 }
 

@@ -56,7 +56,7 @@ func TestEveryShardDeliversEveryBatchBeforeItsStatedHead(t *testing.T) {
 				}
 				var pong apiv1.Pong
 				if header, _ := frame.DecodeHeader(); header.FirstSequence == head+1 {
-					head = header.GetHead().Sequence
+					head = header.GetHead()
 				} else if frame.Type() != wire.TypePong || frame.DecodeControl(&pong) != nil || pong.GetHead() > uint64(head) {
 					return fmt.Errorf("frame %x does not follow head %d", frame, head)
 				}
@@ -280,7 +280,7 @@ func TestNewFeedOnAnEmptyLogOmitsTheResentHistory(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	fromNew, fromStart := f.subscribeAt(0, nil), f.subscribeAt(0, startAfter(0))
-	run := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, wire.Position{}, true)
+	run := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, 0, true)
 	past, recent := f.getTime().Add(-time.Minute), f.getTime().Add(time.Second)
 	batches := []wire.Frame{run.SignPayloads(past, "a"), run.SignPayloads(past, "b"), run.SignPayloads(recent, "c"), run.SignPayloads(past, "d")}
 	publisher, _ := f.attachRun(0, run)

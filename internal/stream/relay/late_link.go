@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // lateLinkState lets a stream whose publisher link works, but is late, take its frames from a peer that has them sooner.
@@ -34,16 +34,16 @@ func isFrameLate(assigned *route, header wire.Header, now time.Time) bool {
 }
 
 // recordPublisherFrame takes each frame of the publisher link.
-func (s *lateLinkState) recordPublisherFrame(assigned *route, header wire.Header, outcome streamlog.Outcome, now time.Time) {
-	if outcome != streamlog.Superseded && isFrameLate(assigned, header, now) {
+func (s *lateLinkState) recordPublisherFrame(assigned *route, header wire.Header, outcome relaycore.Outcome, now time.Time) {
+	if outcome != relaycore.Superseded && isFrameLate(assigned, header, now) {
 		s.lateReceivedAt = now
 	}
 	s.recordFrame(assigned, header, outcome, 0, now)
 }
 
 // recordFrame takes a frame of the followed relay with ID peer, or of the publisher if that is 0.
-func (s *lateLinkState) recordFrame(assigned *route, header wire.Header, outcome streamlog.Outcome, peer uint32, now time.Time) {
-	if outcome != streamlog.Accepted && outcome != streamlog.AcceptedAfterGap {
+func (s *lateLinkState) recordFrame(assigned *route, header wire.Header, outcome relaycore.Outcome, peer uint32, now time.Time) {
+	if outcome != relaycore.Accepted && outcome != relaycore.AcceptedAfterGap {
 		return
 	}
 	isLate := isFrameLate(assigned, header, now)

@@ -10,7 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // Copies from a peer could slow the relay's own link to below the rate that it owes.
@@ -23,7 +23,7 @@ func TestLinkThatWorksAtTheDeclaredRateNeedsNoPeer(t *testing.T) {
 		for index := range time.Duration(100) { // The publisher sends 4 messages a second, and the link carries 2.
 			header, err := run.SignMessages(start.Add(index*time.Second/4), wire.Message{}).DecodeHeader()
 			require.NoError(t, err)
-			state.recordPublisherFrame(assigned, header, streamlog.Accepted, start.Add(index*time.Second/2))
+			state.recordPublisherFrame(assigned, header, relaycore.Accepted, start.Add(index*time.Second/2))
 		}
 		require.Equal(t, expectedIsLate, state.isLogLate, "declared rate %d", declaredRate)
 	}

@@ -24,11 +24,11 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/relay/eventloop"
 )
 
-// obsoleteProtocolName is negotiated only to tell its clients to upgrade.
-const obsoleteProtocolName = "streamjury.1"
+// protocolNames has the earlier versions only to tell their clients to upgrade.
+var protocolNames = []string{wire.ProtocolName, "streamjury.2", "streamjury.1"}
 
 var errUpgradeRequired = newRefusal(apiv1.CloseCode_CLOSE_CODE_UPGRADE_REQUIRED,
-	"this relay serves protocol %s and the client offered %s: upgrade the streamjury program or library", wire.ProtocolName, obsoleteProtocolName)
+	"this relay serves protocol %s and the client offered only earlier ones: upgrade the streamjury program or library", wire.ProtocolName)
 
 // Listener supplies a Server's clients.
 type Listener interface {
@@ -194,7 +194,7 @@ func (e *Endpoints) Close() error {
 // every covert sample 117 bytes of its handshake.
 func newTLSConfig(certificate tls.Certificate) *tls.Config {
 	requesting := transport.NewServerConfig(certificate)
-	requesting.NextProtos = []string{wire.ProtocolName, obsoleteProtocolName}
+	requesting.NextProtos = protocolNames
 	requesting.DynamicRecordSizingDisabled = true // A chunk is written at once, so small records gain nothing.
 	anonymous := requesting.Clone()
 	anonymous.ClientAuth = tls.NoClientCert
@@ -240,7 +240,7 @@ func readTLSClient(secured *eventloop.TLSConn) (client *Client, err error) {
 // readFirstFrame tells the client why it fails, if the connection still works.
 func (c *Client) readFirstFrame(protocolName string) (err error) {
 	c.FirstFrame, err = wire.ReadSingleFrame(c.Conn)
-	if protocolName == obsoleteProtocolName {
+	if slices.Contains(protocolNames[1:], protocolName) {
 		err = errUpgradeRequired
 	} else if !errors.Is(err, wire.ErrMalformedFrame) {
 		return err

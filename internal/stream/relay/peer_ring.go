@@ -8,7 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // A blocked publisher link shows its delay only afterwards, and a short deadline leaves no time to find a timely peer then.
@@ -100,7 +100,7 @@ func (f *ringFetch) handleFrame(frame wire.Frame) error {
 	if frame.Type() == wire.TypeGap {
 		return nil
 	}
-	header, err := f.route.backlogVerifier.VerifyFrame(frame)
+	header, err := f.route.verifier.VerifyFrame(frame)
 	if err != nil {
 		return err
 	} else if !header.IsAfter(f.latest) {
@@ -114,7 +114,7 @@ func (f *ringFetch) handleFrame(frame wire.Frame) error {
 	defer st.mutex.Unlock()
 	f.state.retryDelay = 0
 	isCurrentRun := st.hasPublisher && !st.isClosed && !header.HasReplacedKey && st.route.Load().publisherKey == f.route.publisherKey && header.GetRun() == st.log.GetRun()
-	if !isCurrentRun || header.Type != wire.TypeBatch || st.log.Classify(header, protocol.NewTimestamp(now)) != streamlog.Accepted {
+	if !isCurrentRun || header.Type != wire.TypeBatch || st.log.Classify(header, protocol.NewTimestamp(now)) != relaycore.Accepted {
 		return nil
 	}
 	if outcome := st.appendFrameLocked(header, frame, nil, now); st.isPublisherLateLocked(now) {

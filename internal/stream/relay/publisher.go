@@ -55,6 +55,7 @@ type publisherLink struct {
 // receivedFrame is a signed frame that waits for the check of its signature.
 type receivedFrame struct {
 	stream *stream
+	route  *route
 	header wire.Header
 	frame  wire.Frame
 }
@@ -143,7 +144,7 @@ func (l *publisherLink) answerPing(ping *apiv1.Ping) error {
 }
 
 func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
-	if count := len(attach.GetStreamIds()) + len(attach.GetAcknowledgedClaimStreamIds()); count > wire.MaxStreamsPerAttach {
+	if count := len(attach.GetStreamIds()); count > wire.MaxStreamsPerAttach {
 		return fmt.Errorf("%w: Attach has %d streams, limit is %d", wire.ErrMalformedFrame, count, wire.MaxStreamsPerAttach)
 	}
 	for _, id := range attach.GetStreamIds() {
@@ -153,11 +154,6 @@ func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
 			st.admitLink(l)
 		}
 	}
-	for _, id := range attach.GetAcknowledgedClaimStreamIds() {
-		if st := l.authorizeStream(protocol.StreamID(id)); st != nil {
-			st.adoptSupersededRun(l)
-		}
-	}
 	l.sendAck()
 	return l.checkPendingAckCount()
 }
@@ -165,7 +161,7 @@ func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
 // authorizeStream returns nil unless the link's key publishes the stream, and otherwise keeps the link open.
 func (l *publisherLink) authorizeStream(id protocol.StreamID) *stream {
 	st, _ := l.shard.server.getStream(id) // The Ack reports a missing stream.
-	if st == nil || st.route.Load().publisherKey != l.key {
+	if st == nil || !st.route.Load().acceptsPublisher(l.key, l.receivedAt) {
 		return nil
 	}
 	l.authorizedAt = l.receivedAt
@@ -200,16 +196,16 @@ func (l *publisherLink) receiveSignedFrames(frames []wire.Frame) error {
 		l.pendingAcks[header.Stream] |= ackPlain
 		l.unacknowledgedBytes += len(frame)
 		if st := l.authorizeStream(header.Stream); st != nil {
-			received = append(received, receivedFrame{st, header, frame})
+			received = append(received, receivedFrame{st, st.route.Load(), header, frame})
 		}
 	}
 	for _, item := range received {
-		item.stream.route.Load().verifier.AddToBatch(sh.signatures, item.frame)
+		item.route.verifier.AddToBatch(sh.signatures, item.frame)
 	}
 	isAckDue := l.unacknowledgedBytes >= maxUnacknowledgedBytes
 	for index, isValid := range sh.signatures.Verify() {
 		detail := ackInvalidSignature
-		if isValid {
+		if item := received[index]; isValid && item.route.isKeyOfGeneration(l.key, item.header.GetRun().Generation) {
 			detail = l.appendFrame(received[index])
 		} else {
 			sh.counters.InvalidFrameCount++
@@ -229,7 +225,7 @@ func (l *publisherLink) appendFrame(verified receivedFrame) ackDetail {
 	st := verified.stream
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	if st.isClosed || st.route.Load().publisherKey != l.key {
+	if st.isClosed || st.route.Load().publisherKey != verified.route.publisherKey {
 		return ackPlain
 	}
 	previousRun, previousPublisher := st.log.GetRun(), st.publisher

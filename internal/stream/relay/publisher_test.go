@@ -28,31 +28,6 @@ func TestRelayAcknowledgesWithoutAPing(t *testing.T) {
 	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() == uint64(base+3) })
 }
 
-func TestAckStatesTheRouteAtAttachAndOnceAfterAChange(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 3)
-	_, ack := f.attachRun(0, nil)
-	require.Equal(t, []uint32{1, 2, 3}, ack.GetRelayIds())
-	publisher := f.startPublisher(0)
-	f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion, route.Relays[1] = 9, new(apiv1.RelayEndpoint) })
-	_, ack = f.attachRun(0, nil)
-	require.Equal(t, []uint32{1, 3}, ack.GetRelayIds())
-	require.NoError(t, publisher.WriteFrames(publisher.run.SignPayloads(time.Now(), "a")))
-	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRouteVersion() == 9 })
-	require.Empty(t, publisher.publishFrames(publisher.run.SignPayloads(time.Now(), "b")).GetRelayIds())
-}
-
-func TestAckStatesTheEndOfAFork(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	first := f.startPublisher(0)
-	require.Equal(t, new(uint64), first.requestAck().ForkEnd)
-	f.startRun(0, first.run.StartNextRun(true)).publishBatches(1)
-	signBatches(first.run, 2, 20)
-	next := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + 2, ID: 1}, first.run.GetNextHeader().Previous, true)
-	require.EqualValues(t, base+2, f.startRun(0, next).requestAck().GetForkEnd())
-}
-
 func TestHighestRunTakesTheStreamAndIsShownToTheLoser(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
@@ -71,8 +46,8 @@ func TestHighestRunTakesTheStreamAndIsShownToTheLoser(t *testing.T) {
 	loser.waitForAck(hasProofOf(claim))
 	for _, run := range []*wiretest.Run{
 		loser.run,
-		f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + 1, ID: 99}, wire.Position{}, true),
-		f.getStream().StartRun(wire.Run{Generation: wire.GetMaxGeneration(f.getTime()) + 1, ID: 99}, wire.Position{}, true),
+		f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + 1, ID: 99}, 0, true),
+		f.getStream().StartRun(wire.Run{Generation: wire.GetMaxGeneration(f.getTime()) + 1, ID: 99}, 0, true),
 	} {
 		require.True(t, hasProofOf(claim)(loser.publishFrames(signBatches(run, 1, 20)...)))
 	}
@@ -82,26 +57,15 @@ func TestHighestRunTakesTheStreamAndIsShownToTheLoser(t *testing.T) {
 	require.False(t, subscriber.expectIdle().GetStalled())
 }
 
-func TestRestartedRelayLearnsTheHighestRunFromASubscriber(t *testing.T) {
+func TestRelayStatesASubscribersCursorAboveItsHeadAtOnce(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	loser := f.startPublisher(0)
-	run := loser.run.StartNextRun(true)
-	batches := signBatches(run, 2, 20)
-	forged := wire.NewHeadProof(batches[1])
-	forged[len(forged)-1] ^= 1
-	subscriber, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{HeadProof: forged})
-	require.NoError(t, err)
-	require.False(t, subscriber.ack.GetStalled())
-
-	subscriber, err = f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{HeadProof: wire.NewHeadProof(batches[1])})
-	require.NoError(t, err)
-	loser.waitForAck(hasProofOf(batches[1]))
-	loser.publishBatches(1)
-	winner, _ := f.attachRun(0, run)
-	winner.publishFrames(batches[0])
-	subscriber.expectFrames(batches[0])
-	subscriber.expectStatus(false)
+	publisher := f.startPublisher(0)
+	f.subscribeAt(0, startAfter(wire.GetMaxGeneration(f.getTime().Add(time.Hour)).GetFirstSequence()))
+	require.Zero(t, publisher.requestAck().GetSubscriberCursor(), "no run can be that far ahead")
+	cursor := (wire.MinGeneration + 1).GetFirstSequence()
+	f.subscribeAt(0, startAfter(cursor))
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetSubscriberCursor() == uint64(cursor) })
 }
 
 func TestCleanPublisherRestartIsNoStall(t *testing.T) {
@@ -202,12 +166,10 @@ func TestReplacedPublisherKeyLosesTheStreamAndSubscribersStay(t *testing.T) {
 	subscriber.expectFrames(batches...)
 	head := replaced.run.GetNextHeader().Previous
 
-	f.publisherKey = identity.GenerateKey()
-	f.updateRoute(func(route *apiv1.StreamRoute) {
-		route.PreviousPublisherKey, route.PublisherKey = route.PublisherKey, f.publisherKey.Public().Bytes()
-	})
-	replaced.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRefusal() == apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED })
-	replaced.publishBatches(1)
+	f.replacePublisherKey()
+	f.advanceClock(wire.DrainDelay)
+	require.Equal(t, apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, replaced.publishFrames(signBatches(replaced.run, 1, 20)...).GetRefusal())
+	f.advanceClock(testEpochLength)
 	subscriber.expectStatus(true)
 
 	successor, _ := f.attachRun(0, f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + 1, ID: 2}, head, true))
@@ -218,58 +180,45 @@ func TestReplacedPublisherKeyLosesTheStreamAndSubscribersStay(t *testing.T) {
 	subscriber.expectRepair(1, batches...)
 }
 
-func TestRelayIsAWitnessOnlyWhileItHasCarriedTheStreamSinceAPublishersFrame(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 2)
-	isWitness := func(relayIndex int) bool {
-		_, ack := f.attachRun(relayIndex, nil)
-		require.NotEmpty(t, ack.GetHeadProof())
-		return ack.GetWitness()
-	}
-	publisher := f.startPublisher(0)
-	publisher.publishBatches(1)
-	f.subscribeAt(1, nil)
-	f.waitUntil(1, func(s relay.Statistics) bool { return s.ReceivedCount == 1 })
-	require.True(t, isWitness(0))
-	require.False(t, isWitness(1), "the frame came from a peer")
-
-	f.servers[0].SetRoutes(nil)
-	f.advanceClock(time.Minute)
-	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRefusal() != 0 })
-	f.updateRoute(func(*apiv1.StreamRoute) {})
-	require.False(t, isWitness(0), "the relay was unassigned meanwhile")
-
-	publisher.publishBatches(1)
-	require.True(t, isWitness(0))
-	f.updateRoute(func(route *apiv1.StreamRoute) { route.Relays[1] = new(apiv1.RelayEndpoint) })
-	require.False(t, isWitness(0), "a peer has left")
-}
-
+// replacePublisherKey gives each former key one generation, from wire.MinGeneration on.
 func (f *fixture) replacePublisherKey() {
 	f.publisherKey = identity.GenerateKey()
 	f.updateRoute(func(route *apiv1.StreamRoute) {
-		if len(route.PreviousPublisherKey) > 0 {
-			route.EarlierPublisherKeys = append(route.EarlierPublisherKeys, route.PreviousPublisherKey)
+		lastGeneration := uint64(wire.MinGeneration) + uint64(len(route.FormerPublishers))
+		route.FormerPublishers = append(route.FormerPublishers, &apiv1.FormerPublisher{Key: route.PublisherKey, LastGeneration: lastGeneration})
+		if route.PublisherKey = f.publisherKey.Public().Bytes(); len(route.FormerPublishers) > 2 {
+			route.FormerPublishers[0].Key = nil
 		}
-		route.PreviousPublisherKey, route.PublisherKey = route.PublisherKey, f.publisherKey.Public().Bytes()
 	})
 }
 
-func TestRelayEvictsBatchesOfAKeyThatWasReplacedTwice(t *testing.T) {
+func TestRelayEvictsOnlyTheBatchesOfAKeyThatTheRouteOmits(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	var batches []wire.Frame
-	var head wire.Position
+	var head protocol.Sequence
 	for index := range wire.Generation(3) {
-		f.replacePublisherKey()
 		publisher := f.startRun(0, f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + index, ID: 1}, head, false))
 		batches = append(batches, publisher.publishBatches(1)...)
 		head = publisher.run.GetNextHeader().Previous
+		f.replacePublisherKey()
 	}
 	subscriber := f.subscribeAt(0, startAfter(0))
 	subscriber.expectFrames(batches[1:]...)
-	subscriber.requestRepair(1, 0, head.Sequence)
+	subscriber.requestRepair(1, 0, head)
 	subscriber.expectRepair(1, batches[1:]...)
+}
+
+func TestReplacedKeyMayOnlyCompleteItsRun(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	f.replacePublisherKey()
+	require.EqualValues(t, base+1, publisher.publishFrames(signBatches(publisher.run, 1, 20)...).GetHead())
+	const unauthorized = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
+	require.Equal(t, unauthorized, publisher.publishFrames(signBatches(publisher.run.StartNextRun(false), 1, 20)...).GetRefusal())
+	f.advanceClock(wire.DrainDelay)
+	require.Equal(t, unauthorized, publisher.publishFrames(signBatches(publisher.run, 1, 20)...).GetRefusal())
 }
 
 func TestResendClosesAGapThatIsAlreadyEvicted(t *testing.T) {

@@ -4,14 +4,14 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 const (
 	// writeCost is the number of bytes that take as long to encrypt and send as one more system call.
 	writeCost = 4 << 10
 	// maxReplayCredit bounds a burst of old batches, from one feed's credit or from the shared rate.
-	maxReplayCredit = 16 * streamlog.MaxChunkBytes
+	maxReplayCredit = 16 * relaycore.MaxChunkBytes
 	// maxControlFrameBurst and controlFrameRate bound a client's frames. A full relay whose clients all send at this rate
 	// spends about half a core on them.
 	maxControlFrameBurst = 128

@@ -6,12 +6,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 const (
 	// minHistoryBytes holds the batches of one read until they are written, however they fall into segments.
-	minHistoryBytes = 4 * streamlog.MaxChunkBytes
+	minHistoryBytes = 4 * relaycore.MaxChunkBytes
 	// A stream's history for repairs is Limits.StreamHistoryBytes and 1/repairShareDivisor of the free memory, and at most
 	// twice that share, which leaves any stream several times as much for a burst.
 	repairShareDivisor = 16
@@ -127,7 +127,7 @@ func (st *stream) updateByteCountsLocked(previousBytes int) {
 func (st *stream) trimLogLocked(now time.Time) {
 	config := &st.server.config
 	attached, detached := st.getOldestCursorLocked(now)
-	retention := streamlog.Retention{
+	retention := relaycore.Retention{
 		OldestCursor:      min(attached, detached),
 		RecentSince:       protocol.NewTimestamp(now).Add(-config.getReconnectTime()),
 		OldestReceiveTime: protocol.NewTimestamp(now).Add(-wire.GetRetentionTime(config.EpochLength)),

@@ -18,9 +18,10 @@ import (
 type route struct {
 	*apiv1.StreamRoute
 	publisherKey, serviceKey identity.PublicKey
-	// verifier accepts only publisherKey, because a replaced key may have leaked. backlogVerifier accepts that one too.
-	verifier, backlogVerifier *wire.Verifier
-	earlierKeys               wire.EarlierKeys
+	verifier                 *wire.Verifier
+	// replacedKey, the publisher key before publisherKey, may end its run until replacedKeyExpiry.
+	replacedKey       identity.PublicKey
+	replacedKeyExpiry time.Time
 	// tickets accepts only serviceKey.
 	tickets ticket.Stream
 	// The connections that previousServiceKey admitted stay open until previousServiceKeyExpiry.
@@ -35,10 +36,7 @@ func (s *Server) decodeRoute(encoded *apiv1.StreamRoute) (*route, error) {
 		return nil, err
 	}
 	r := &route{StreamRoute: encoded, publisherKey: publisherKey, serviceKey: serviceKey, tickets: ticket.NewStream(s.config.Network, encoded)}
-	previousPublisherKey, _ := identity.NewPublicKey(encoded.GetPreviousPublisherKey()) // An absent key is zero.
-	r.verifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, identity.PublicKey{})
-	r.backlogVerifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, previousPublisherKey)
-	r.earlierKeys = wire.NewEarlierKeys(s.config.Network, r.tickets.Scope, r.tickets.ID, encoded.GetEarlierPublisherKeys())
+	r.verifier = wire.NewRouteVerifier(s.config.Network, encoded)
 	r.previousServiceKey, _ = identity.NewPublicKey(encoded.GetPreviousServiceKey())
 	return r, nil
 }
@@ -53,6 +51,15 @@ func (r *route) findRelay(nodeKey identity.PublicKey) *apiv1.RelayEndpoint {
 
 func (r *route) getDeadline() time.Duration {
 	return time.Duration(r.GetDeadlineMs()) * time.Millisecond
+}
+
+func (r *route) acceptsPublisher(key identity.PublicKey, now time.Time) bool {
+	return key == r.publisherKey || key == r.replacedKey && now.Before(r.replacedKeyExpiry)
+}
+
+// isKeyOfGeneration takes a key that acceptsPublisher.
+func (r *route) isKeyOfGeneration(key identity.PublicKey, generation wire.Generation) bool {
+	return (key == r.publisherKey) == (generation >= r.verifier.GetFirstGeneration())
 }
 
 // authorizePeer admits the stream's relays and its sponsor's service key.
@@ -116,12 +123,7 @@ func (r *route) verifyReceipt(receipt *apiv1.Receipt, now time.Time) (identity.P
 // SetRoutes replaces the set of streams that the relay carries, and ignores routes that do not list its node key.
 // A stream that is gone drains: its subscribers get everything that the relay has, and are then told to move.
 // The caller must not modify the routes afterward.
-func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) { s.applyRoutes(routes, true) }
-
-// SetCachedRoutes is SetRoutes for routes from the relay's disk, which may lack streams that it has carried since.
-func (s *Server) SetCachedRoutes(routes []*apiv1.StreamRoute) { s.applyRoutes(routes, false) }
-
-func (s *Server) applyRoutes(routes []*apiv1.StreamRoute, isFromLedger bool) {
+func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	now := s.config.Now()
 	assigned := make(map[protocol.StreamID]*route, len(routes))
 	var declaredCapacity uint32
@@ -139,21 +141,23 @@ func (s *Server) applyRoutes(routes []*apiv1.StreamRoute, isFromLedger bool) {
 	for id, st := range s.streams {
 		if r := assigned[id]; r != nil && !st.canContinue(r) {
 			s.removeStreamLocked(st, now)
-			s.streams[id] = st.newSuccessor(r, now)
 		} else {
 			st.setRoute(r, now)
 		}
 	}
 	for id, r := range assigned {
 		if s.streams[id] == nil {
-			s.streams[id] = s.restoreStreamLocked(r, now)
+			s.streams[id] = newStream(s, r)
 		}
 	}
-	if !s.hasRoutes {
-		s.startStoredExchangesLocked()
-	}
-	s.hasRoutes, s.runFile.isComplete = true, s.runFile.isComplete || isFromLedger
-	s.runFile.requestWrite()
+}
+
+// canContinue reports whether the stream's log belongs to the stream that updated describes, and verifies under its keys.
+func (st *stream) canContinue(updated *route) bool {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	current := st.route.Load()
+	return updated.tickets.Scope == current.tickets.Scope && (updated.publisherKey == current.publisherKey || st.log.IsVerifiable(updated.verifier))
 }
 
 // setRoute starts to drain the stream when updated is nil. Subscriptions and history outlast a change of keys.
@@ -164,7 +168,6 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 		if st.unassignedAt.IsZero() {
 			st.unassignedAt = now
 		}
-		st.closureNoticeAt = 0
 		return
 	}
 	current := st.route.Load()
@@ -173,28 +176,26 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	} else {
 		updated.previousServiceKeyExpiry = now.Add(st.server.config.getRenewalTimeout())
 	}
-	for _, peer := range current.GetRelays() { // A peer that has left cannot show what it confirmed.
+	for _, peer := range current.GetRelays() { // After a move the publisher may not know of this relay.
 		if key, err := identity.NewPublicKey(peer.GetNodeKey()); err == nil && updated.findRelay(key) == nil {
-			st.hasHeardPublisher, st.isWitness = false, false
+			st.hasHeardPublisher = false
 		}
 	}
-	if st.isClosed && st.closureNoticeAt == 0 {
-		st.hasHeardPublisher, st.isWitness, st.maxRelayCount = false, false, 0
-	} else if st.maxRelayCount > 0 {
-		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
+	if !st.unassignedAt.IsZero() {
+		st.hasHeardPublisher = st.hasHeardPublisher && !st.isClosed
+		st.log.MarkHeadOutdated()
 	}
-	st.isHeadRestored = st.isHeadRestored || !st.unassignedAt.IsZero()
-	st.route.Store(updated)
-	if updated.mayHaveOtherRelays(current) {
-		st.requestExchangeLocked()
-	}
-	if st.closureNoticeAt == 0 {
-		st.unassignedAt, st.isClosed = time.Time{}, false
-	}
+	st.unassignedAt, st.isClosed = time.Time{}, false
+	updated.replacedKey, updated.replacedKeyExpiry = current.replacedKey, current.replacedKeyExpiry
 	if updated.publisherKey != current.publisherKey {
-		st.replacePublisherKeyLocked()
+		updated.replacedKey, updated.replacedKeyExpiry = current.publisherKey, now.Add(wire.DrainDelay)
+		st.follower.cancelAll()
+		previousBytes := st.log.GetByteCount()
+		st.log.EvictThrough(min(updated.verifier.GetUnverifiableEnd(), st.log.GetHead()))
+		st.updateByteCountsLocked(previousBytes)
 		st.recordBacklogLocked(now) // Each subscriber discards the new key's batches until its next grant.
 	}
+	st.route.Store(updated)
 }
 
 func (s *Server) removeExpiredStream(st *stream, now time.Time) {
@@ -224,10 +225,7 @@ func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
 	defer s.mutex.Unlock()
 	st := s.streams[id]
 	if st == nil {
-		return nil, &refusal{
-			code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay does not carry stream %d", id),
-			branchProofs: s.runFile.loaded[id].listProofs(), isHeadUncertain: true,
-		}
+		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay does not carry stream %d", id)
 	}
 	return st, nil
 }
@@ -235,19 +233,5 @@ func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
 func (st *stream) newClosedRefusal() error {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	branchProofs := st.branches.listProofs()
-	if !st.log.IsHeadProven() {
-		branchProofs = append(branchProofs, st.log.ProveRun())
-	}
-	return &refusal{
-		code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id),
-		headProof: st.log.ProveHead(), branchProofs: branchProofs, isHeadUncertain: !st.isHeadFinalLocked(), maxRelayCount: st.maxRelayCount,
-	}
-}
-
-// isHeadFinalLocked reports whether the relay's head counts toward the proof of the stream's end. A majority of the route
-// must then share a relay with every majority that may have confirmed a later message.
-func (st *stream) isHeadFinalLocked() bool {
-	relayCount := protocol.CountRelays(st.route.Load().StreamRoute)
-	return st.maxRelayCount > 0 && st.log.IsHeadProven() && protocol.HasCommonMajorityRelay(relayCount, st.maxRelayCount)
+	return &refusal{code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id), headProof: st.log.ProveHead()}
 }

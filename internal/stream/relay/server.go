@@ -39,7 +39,6 @@ type Server struct {
 	shards      []*shard
 	collector   prometheus.Collector
 	lossReports chan LossReport
-	runFile     runFile
 	ctx         context.Context
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
@@ -47,7 +46,7 @@ type Server struct {
 	workerMutex sync.Mutex
 
 	followLimiter, fillLimiter, replayLimiter *rate.Limiter
-	exchangeLimiter, ringLimiter              *rate.Limiter
+	ringLimiter                               *rate.Limiter
 	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
 	// historyBytes is the sum over all streams, and unreadBytes the part of it that is due on some feed.
 	historyBytes, unreadBytes atomic.Int64
@@ -59,14 +58,10 @@ type Server struct {
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex
 	// streams includes the streams that are draining.
-	streams map[protocol.StreamID]*stream
-	// noticedStreams includes every stream with a closureNoticeAt.
-	noticedStreams   map[protocol.StreamID]*stream
+	streams          map[protocol.StreamID]*stream
 	subscribers      *admission.Capacity[*subscriber]
 	declaredCapacity int
-	// hasRoutes is set by the first SetRoutes.
-	hasRoutes bool
-	probes    admission.Pool[identity.PublicKey]
+	probes           admission.Pool[identity.PublicKey]
 }
 
 // Start returns a Server that carries no stream until SetRoutes.
@@ -78,22 +73,19 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
 	s := &Server{
-		config:         config,
-		nodeKey:        config.Key.Public(),
-		lossReports:    make(chan LossReport, maxQueuedLossReports),
-		ringLimiter:    rate.NewLimiter(followRate, 4*followRate),
-		followLimiter:  rate.NewLimiter(followRate, 4*followRate),
-		fillLimiter:    rate.NewLimiter(followRate, 4*followRate),
-		replayLimiter:  rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
-		streams:        make(map[protocol.StreamID]*stream),
-		noticedStreams: make(map[protocol.StreamID]*stream),
-		subscribers:    admission.NewCapacity[*subscriber](),
-		probes:         admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
+		config:        config,
+		nodeKey:       config.Key.Public(),
+		lossReports:   make(chan LossReport, maxQueuedLossReports),
+		ringLimiter:   rate.NewLimiter(followRate, 4*followRate),
+		followLimiter: rate.NewLimiter(followRate, 4*followRate),
+		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
+		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
+		streams:       make(map[protocol.StreamID]*stream),
+		subscribers:   admission.NewCapacity[*subscriber](),
+		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
 	}
-	s.exchangeLimiter = rate.NewLimiter(followRate, 4*followRate)
 	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.runFile = openRunFile(config)
 	if err := s.startWorkers(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -120,7 +112,6 @@ func (s *Server) startWorkers() (err error) {
 	}
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(s.deliverLossReports)
-	s.workers.Go(s.maintainRunFile)
 	return nil
 }
 
@@ -138,9 +129,6 @@ func (s *Server) startWorker(work func()) bool {
 // Close sends the pending batches, tells every client to move, and waits until the Server's goroutines have
 // ended. A client that does not read delays it by about two seconds. It always returns nil.
 func (s *Server) Close() error {
-	if len(s.listStreams()) > 0 {
-		s.runFile.requestWrite() // It stores each run's latest frame, for an exchange after the restart.
-	}
 	s.workerMutex.Lock()
 	s.cancel()
 	s.workerMutex.Unlock()
@@ -188,10 +176,8 @@ func (s *Server) authorizeClient(c *connection, client *Client) (role, error) {
 		newRole = s.authorizeFetch
 	case wire.TypeProbe:
 		newRole = s.authorizeProbe
-	case wire.TypeProofExchange:
-		newRole = s.answerProofExchange
 	default:
-		return nil, fmt.Errorf("%w: first frame has type %d, expected Subscribe, Attach, Fetch, Probe or ProofExchange", wire.ErrMalformedFrame, frameType)
+		return nil, fmt.Errorf("%w: first frame has type %d, expected Subscribe, Attach, Fetch or Probe", wire.ErrMalformedFrame, frameType)
 	}
 	if client.Key == (identity.PublicKey{}) {
 		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "first frame of type %d needs an Ed25519 client certificate", client.FirstFrame.Type())

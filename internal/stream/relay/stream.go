@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -11,14 +10,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/stream/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
-const (
-	maxSequence protocol.Sequence = math.MaxUint64
-	// drainDelay is how long a stream that has left the routes still accepts the batches that were in flight.
-	drainDelay = 2 * time.Second
-)
+const maxSequence protocol.Sequence = math.MaxUint64
 
 // stream is one assigned stream, or one that is draining.
 type stream struct {
@@ -29,9 +24,7 @@ type stream struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	log   streamlog.Log
-	// keyStart is the log's last message of the replaced publisher key.
-	keyStart protocol.Sequence
+	log   relaycore.Log
 	// batchCount and batchBytes cover every batch that the log has accepted.
 	batchCount, batchBytes int64
 	demand                 liveDemand
@@ -53,40 +46,20 @@ type stream struct {
 	// publisher is the link that last sent a frame of the highest run, at publisherSeenAt, or nil.
 	publisher       *publisherLink
 	publisherSeenAt time.Time
-	// statedRouteVersion is the last StreamAck.route_version that publisher was sent.
-	statedRouteVersion uint64
 	// acceptedAt is when the log last accepted a frame.
 	acceptedAt time.Time
 	follower   followerState
 	lateLink   lateLinkState
 	filler     fillerState
-	branches   branchSet
-	exchange   exchangeState
 	ringPeers  map[uint32]*ringPeer
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
-	// isWitness is StreamAck.witness.
-	isWitness bool
-	// maxRelayCount is the route's greatest size since the stream was new, or a publisher last showed that the log has all
-	// of its batches, and at least the size that this publisher stated.
-	// It is 0 if the relay has joined or lost its log since.
-	maxRelayCount int
-	// mayHaveForgotten is StreamAck.may_have_forgotten.
-	mayHaveForgotten bool
-	// isHeadRestored is SubscribeAck.head_restored.
-	isHeadRestored bool
-	// stored is what the run file says of the stream.
-	stored runState
-	// isConfirmationWithheld is true if an acknowledgement since the last write confirmed nothing, because the run is unstored.
-	isConfirmationWithheld bool
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
 
-	// unassignedAt is when the stream left the routes, or zero. isClosed follows after drainDelay, and ends the log.
+	// unassignedAt is when the stream left the routes, or zero. isClosed follows after wire.DrainDelay, and ends the log.
 	unassignedAt time.Time
 	isClosed     bool
-	// closureNoticeAt is 0 unless only the sponsor has stated the closure, at that time.
-	closureNoticeAt protocol.Timestamp
 	// isRemoved is set when the stream leaves Server.streams.
 	isRemoved atomic.Bool
 }
@@ -102,43 +75,28 @@ func newStream(server *Server, assigned *route) *stream {
 }
 
 // appendFrameLocked adds a verified frame, which came from source or, if that is nil, from a peer.
-func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source *publisherLink, now time.Time) streamlog.Outcome {
-	if st.log.IsRevokedBy(header) {
-		st.discardRevokedLogLocked()
-	}
-	if source != nil {
-		st.log.RecordResend(header)
-	}
+func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source *publisherLink, now time.Time) relaycore.Outcome {
 	previousRun, previousBytes := st.log.GetRun(), st.log.GetByteCount()
 	_, previousFrameCount := st.log.GetEmptyFrame()
-	var previousProof wire.HeadProof
-	if header.GetRun() != st.log.GetLatest().GetRun() {
-		previousProof = st.log.ProveHead()
+	appendFrame := st.log.Append
+	if source != nil {
+		appendFrame = st.log.AppendFromPublisher
 	}
-	outcome := st.log.Append(header, frame, protocol.NewTimestamp(now))
-	if outcome == streamlog.Superseded {
+	outcome := appendFrame(header, frame, protocol.NewTimestamp(now))
+	if outcome == relaycore.Superseded {
 		return outcome
 	}
-	st.updateBranchesLocked(previousProof, header)
 	if st.log.GetRun() != previousRun {
 		st.dismissPublisherLocked()
 	}
-	st.isHeadRestored = st.isHeadRestored || previousFrameCount == 0
 	if source != nil && header.GetRun() == st.log.GetRun() {
-		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
-		st.mayHaveForgotten = false
-		if header.Type != wire.TypeBatch { // It follows every batch that the publisher resends.
-			st.isHeadRestored = false
-			st.maxRelayCount = max(protocol.CountRelays(st.route.Load().StreamRoute), cmp.Or(header.GetRelayCount(), st.maxRelayCount))
-		}
-	} else if source == nil && previousFrameCount == 0 { // The relay may have joined after that run.
-		st.isWitness, st.maxRelayCount = false, 0
+		st.publisher, st.publisherSeenAt, st.hasHeardPublisher = source, now, true
 	}
-	if outcome != streamlog.Duplicate {
+	if outcome != relaycore.Duplicate {
 		st.acceptedAt = now
-		if outcome == streamlog.AcceptedAfterGap && previousFrameCount == 0 {
-			st.filler.floor = header.Previous.Sequence
-		} else if outcome == streamlog.AcceptedAfterGap {
+		if outcome == relaycore.AcceptedAfterGap && previousFrameCount == 0 {
+			st.filler.floor = header.Previous
+		} else if outcome == relaycore.AcceptedAfterGap {
 			st.server.gapCount.Add(1)
 			st.requestFillLocked()
 		}
@@ -155,27 +113,6 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	}
 	st.updateStatusLocked(now)
 	return outcome
-}
-
-// raiseRun takes the highest run from a subscriber's proof. An invalid one is ignored, because the subscriber's view
-// of the publisher key may differ from the relay's.
-func (st *stream) raiseRun(proof wire.HeadProof, now time.Time) {
-	header, err := proof.DecodeHeader()
-	st.mutex.Lock()
-	verified, isHigher := st.route.Load(), st.log.IsHigherRun(header.GetRun(), protocol.NewTimestamp(now))
-	st.mutex.Unlock()
-	if err != nil || !isHigher {
-		return
-	}
-	if _, err := verified.verifier.VerifyProof(proof); err != nil {
-		return
-	}
-	st.mutex.Lock()
-	defer st.mutex.Unlock()
-	if st.route.Load().publisherKey == verified.publisherKey && st.log.RaiseRun(header.GetRun(), proof, protocol.NewTimestamp(now)) {
-		st.dismissPublisherLocked()
-		st.updateStatusLocked(now)
-	}
 }
 
 // dismissPublisherLocked tells the publisher that its run or key has lost the stream.
@@ -217,26 +154,21 @@ func (st *stream) addLaggingFeeds(count int) {
 	}
 }
 
-// checkTimeouts reports whether the stream has drained for the whole retention time, and has no unfinished exchange.
+// checkTimeouts reports whether the stream has drained for the whole retention time.
 func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	if !st.isClosed && st.isUnassignedForLocked(drainDelay, now) {
+	if !st.isClosed && st.isUnassignedForLocked(wire.DrainDelay, now) {
 		st.isClosed = true
-		st.requestExchangeLocked()
 		st.dismissPublisherLocked()
 		st.scheduleFanOutsLocked()
-	}
-	st.announceBranchesLocked(now)
-	if st.getRunStateLocked() != st.stored {
-		st.server.runFile.requestWrite()
 	}
 	st.trimLogLocked(now)
 	st.updateStatusLocked(now)
 	st.checkFollowerLocked(now)
 	st.checkPeerRingLocked(now)
 	st.checkFillerLocked(now)
-	return !st.exchange.isRunning && st.closureNoticeAt == 0 && st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
+	return st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
 }
 
 func (st *stream) isUnassignedForLocked(duration time.Duration, now time.Time) bool {

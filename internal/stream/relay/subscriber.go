@@ -60,7 +60,6 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	if request.GetMode().GetStart() == apiv1.Start_START_NEW && st.readView(maxSequence, maxSequence).isClosed {
 		return nil, st.newClosedRefusal()
 	}
-	st.raiseRun(request.GetHeadProof(), now)
 	c.shard = st.pickShard()
 	return &subscriber{feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode(), isRedundant: request.GetRedundant()}, nil
 }

@@ -65,7 +65,7 @@ func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 	}
 	// Any origin may connect: a ticket and its key authorize a subscriber, never a cookie.
 	upgraded, err := websocket.Accept(response, request, &websocket.AcceptOptions{
-		Subprotocols: []string{wire.ProtocolName, obsoleteProtocolName}, OriginPatterns: []string{"*"},
+		Subprotocols: protocolNames, OriginPatterns: []string{"*"},
 	})
 	if err != nil {
 		return // Accept has written the HTTP error.

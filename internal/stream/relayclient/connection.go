@@ -22,11 +22,8 @@ const writeTimeout = 10 * time.Second
 type CloseError struct {
 	Code   apiv1.CloseCode
 	Reason string
-	// HeadProof and BranchProofs are not verified.
-	HeadProof       wire.HeadProof
-	BranchProofs    [][]byte
-	IsHeadUncertain bool
-	MaxRelayCount   uint32
+	// HeadProof is not verified.
+	HeadProof wire.HeadProof
 }
 
 func (e *CloseError) Error() string {
@@ -78,11 +75,7 @@ func (c *Connection) ReadFrame() (wire.Frame, error) {
 	if err := frame.DecodeControl(&closeFrame); err != nil {
 		return nil, err
 	}
-	return nil, &CloseError{
-		Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(),
-		HeadProof: closeFrame.GetHeadProof(), BranchProofs: closeFrame.GetBranchProofs(), IsHeadUncertain: closeFrame.GetHeadUncertain(),
-		MaxRelayCount: closeFrame.GetMaxRelayCount(),
-	}
+	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof()}
 }
 
 // readControl decodes the next frame, which must have expectedType, into body.

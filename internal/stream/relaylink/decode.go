@@ -22,7 +22,7 @@ func (l *Link) subscribe(ctx context.Context) {
 		subscribe = relayclient.SubscribeWebSocket
 	}
 	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
-		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), HeadProof: config.RunProof, Redundant: config.IsRedundant})
+		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), Redundant: config.IsRedundant})
 	if err != nil {
 		l.emitClosed(ctx, err)
 		return
@@ -60,10 +60,8 @@ func (l *Link) emitClosed(ctx context.Context, cause error) {
 	l.cancel(cause)
 	event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
 	if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
-		header, err := l.config.Verifier.VerifyProof(closeError.HeadProof)
-		event.Header, event.IsUnassigned = header, closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
-		event.IsFinal, event.MaxRelayCount = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain, closeError.MaxRelayCount
-		event.Branches = verifyProofs(l.config.Verifier, l.config.EarlierKeys, closeError.BranchProofs...)
+		event.Header, _ = l.config.Verifier.VerifyProof(closeError.HeadProof) // The relay's view of the publisher key may differ.
+		event.IsUnassigned = closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 	}
 	l.config.HandleEvent(event)
 }
@@ -74,10 +72,6 @@ func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
 	event := subscribercore.LinkEvent{
 		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
 		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), HasInvalidProof: err != nil, IsUnauthenticated: !l.connection.IsAuthenticated(),
-		Branches: verifyProofs(l.config.Verifier, l.config.EarlierKeys, ack.GetBranchProofs()...),
-	}
-	if batches := verifyProofs(l.config.Verifier, nil, ack.GetAfterProof()); len(batches) > 0 {
-		event.AfterBatch = &batches[0]
 	}
 	l.config.HandleEvent(event)
 	if err != nil {
@@ -108,7 +102,7 @@ func (l *Link) handleFrame(frame wire.Frame) error {
 			l.sendControl(wire.TypeReceipt, receipt)
 		}
 	default:
-		event, err := decodeEvent(frame, l.config.Verifier, l.config.EarlierKeys)
+		event, err := decodeEvent(frame, l.config.Verifier)
 		if err != nil {
 			return err
 		}
@@ -117,7 +111,7 @@ func (l *Link) handleFrame(frame wire.Frame) error {
 	return nil
 }
 
-func decodeEvent(frame wire.Frame, verifier Verifier, earlierKeys wire.EarlierKeys) (event subscribercore.LinkEvent, err error) {
+func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.LinkEvent, err error) {
 	switch frame.Type() {
 	case wire.TypeBatch, wire.TypeHeartbeat, wire.TypeRunEnd:
 		event.Kind, event.Frame = subscribercore.LinkFrame, frame
@@ -139,7 +133,6 @@ func decodeEvent(frame wire.Frame, verifier Verifier, earlierKeys wire.EarlierKe
 		var status apiv1.Status
 		err = frame.DecodeControl(&status)
 		event.Kind, event.IsStalled = subscribercore.LinkStatus, status.GetStalled()
-		event.Branches = verifyProofs(verifier, earlierKeys, status.GetBranchProof())
 	case wire.TypePong:
 		var pong apiv1.Pong
 		err = frame.DecodeControl(&pong)
@@ -148,18 +141,4 @@ func decodeEvent(frame wire.Frame, verifier Verifier, earlierKeys wire.EarlierKe
 		err = fmt.Errorf("%w: unexpected type %d on a subscription", wire.ErrMalformedFrame, frame.Type())
 	}
 	return event, err
-}
-
-// verifyProofs omits an invalid proof without a fault, because the relay's view of the publisher key may differ.
-func verifyProofs(verifier Verifier, earlierKeys wire.EarlierKeys, proofs ...[]byte) (headers []wire.Header) {
-	for _, proof := range proofs[:min(len(proofs), wire.MaxBranchCount+1)] {
-		header, err := verifier.VerifyProof(proof)
-		if err != nil {
-			header, _ = earlierKeys.VerifyBranch(proof)
-		}
-		if header.RunID != 0 {
-			headers = append(headers, header)
-		}
-	}
-	return headers
 }

@@ -52,7 +52,7 @@ func FuzzDecodeEvent(f *testing.F) {
 		if frame == nil {
 			return
 		}
-		if event, err := decodeEvent(frame, stream.NewVerifier(), nil); err == nil && event.Header != (wire.Header{}) {
+		if event, err := decodeEvent(frame, stream.NewVerifier()); err == nil && event.Header != (wire.Header{}) {
 			require.Equal(t, batch, event.Frame, "only the signed batch has a header")
 		}
 	})

@@ -36,12 +36,8 @@ type Config struct {
 	Ticket   *apiv1.Ticket
 	Mode     subscribercore.Mode
 	Verifier Verifier
-	// EarlierKeys verifies the branches that Verifier does not.
-	EarlierKeys wire.EarlierKeys
 	// IsRedundant is Subscribe.redundant.
 	IsRedundant bool
-	// RunProof, when set, shows the relay the highest run that the caller has seen.
-	RunProof wire.HeadProof
 	// HandleEvent receives the events in order and one at a time. The link reads nothing while it blocks. The last
 	// event is always LinkClosed. An event's Frame is valid only during the call.
 	HandleEvent func(subscribercore.LinkEvent)
@@ -98,7 +94,7 @@ func (l *Link) RenewTicket(ticket *apiv1.Ticket) {
 func (l *Link) SendReport(report *apiv1.Receipt) { l.sendControl(wire.TypeReceipt, report) }
 
 func encodeMode(mode subscribercore.Mode) *apiv1.SetMode {
-	return &apiv1.SetMode{Start: apiv1.Start(mode.Start), AfterSequence: uint64(mode.After), ResumedSequence: uint64(mode.ResumedSequence)}
+	return &apiv1.SetMode{Start: apiv1.Start(mode.Start), AfterSequence: uint64(mode.After)}
 }
 
 func (l *Link) sendControl(frameType wire.FrameType, body wire.Control) {

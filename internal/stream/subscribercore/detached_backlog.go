@@ -8,7 +8,7 @@ import "slices"
 // recordDetachedBacklog takes a link that has failed. It allows one attempt to resume.
 func (s *Subscription) recordDetachedBacklog(relay *relayState) {
 	if relay != s.relays[0] && relay.hasFeed() && relay.link.hasBacklog {
-		relay.detachedHead = relay.link.head.Sequence
+		relay.detachedHead = relay.link.head
 	} else if s.order.hasMissing() {
 		relay.detachedHead = 0
 	}

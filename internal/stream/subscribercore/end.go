@@ -2,9 +2,9 @@ package subscribercore
 
 import (
 	"math"
+	"slices"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
@@ -15,27 +15,15 @@ const drainTimeout = 2 * DefaultConnectTimeout
 // endState is zero until the stream is closed.
 type endState struct{ closedAt, progressAt time.Time }
 
-// relayEnd is what the links that were dialed since the stream's closure have shown of one relay. An earlier link may
-// have ended because the stream moved.
-type relayEnd struct {
-	// hasAnswered means that the relay no longer carries the stream, and hasFailed that a link ended otherwise.
-	hasAnswered, hasFailed bool
-	// isFinal means that the relay has acknowledged no message above the head of latest.
-	isFinal       bool
-	maxRelayCount int
-	latest        wire.Header
-}
-
 func (s *Subscription) isClosed() bool { return !s.end.closedAt.IsZero() }
 
 func (s *Subscription) startDrain() {
 	if s.isClosed() {
 		return
 	}
-	s.closeBranchPoll()
 	s.end = endState{closedAt: s.now, progressAt: s.now}
 	for _, relay := range s.relays {
-		relay.end, relay.failureCount, relay.redialAt = relayEnd{}, 0, time.Time{}
+		relay.hasAnswered, relay.failureCount, relay.redialAt = false, 0, time.Time{}
 	}
 }
 
@@ -45,30 +33,36 @@ func (s *Subscription) extendDrain() {
 	}
 }
 
-// isLastAnswer reports whether event is what the relay has at the stream's closure.
-func (s *Subscription) isLastAnswer(relay *relayState, event *LinkEvent) bool {
-	return event.IsUnassigned && s.isClosed() && !relay.dialedAt.Before(s.end.closedAt)
-}
-
-// recordEnd takes the last event of a link, and reports whether it is the relay's first answer.
+// recordEnd takes the last event of a link, and reports whether it is the relay's first answer. A link that was dialed before
+// the closure may have ended because the stream moved.
 func (s *Subscription) recordEnd(relay *relayState, event LinkEvent) bool {
-	if !s.isClosed() || relay.dialedAt.Before(s.end.closedAt) || relay.end.hasAnswered {
+	if !s.isClosed() || relay.dialedAt.Before(s.end.closedAt) || relay.hasAnswered || !event.IsUnassigned {
 		return false
 	}
-	if !event.IsUnassigned {
-		relay.end.hasFailed = true
-		return false
-	}
-	relay.end = relayEnd{hasAnswered: true, isFinal: event.IsFinal, maxRelayCount: int(event.MaxRelayCount), latest: event.Header}
+	relay.hasAnswered = true
 	s.extendDrain()
 	return true
 }
 
-// requestEnds replaces maintainFeeds for a closed stream. A relay ends each live feed with its last head. Only the
-// primary is asked for a backlog.
+// findEnd returns the stream's last run, with the end that the ledger has or a relay has shown.
+func (s *Subscription) findEnd() LastRun {
+	switch last, latest := s.route.LastRun, s.order.latest; {
+	case last == nil:
+		return LastRun{}
+	case !last.HasEnd && latest.Type == wire.TypeRunEnd && latest.RunID == last.RunID:
+		return LastRun{RunID: last.RunID, HasEnd: true, LastSequence: latest.Previous, UncertainBefore: latest.UncertainBefore}
+	default:
+		return *last
+	}
+}
+
+// requestEnds replaces maintainFeeds for a closed stream. Only the primary is asked for a backlog. While the end is unknown
+// the others are asked for their last heads.
 func (s *Subscription) requestEnds() {
+	end := s.findEnd()
+	s.order.knownHead = max(s.order.knownHead, end.LastSequence)
 	for index, relay := range s.relays {
-		if relay.end.hasAnswered {
+		if relay.hasAnswered || index > 0 && end.HasEnd && s.start.isFixed {
 			continue
 		}
 		if relay.link != nil && !relay.link.isLive() && len(relay.repair.requests) == 0 {
@@ -82,39 +76,28 @@ func (s *Subscription) requestEnds() {
 	}
 }
 
-// isEndProven reports whether a majority of the stream's last relays has no message that the subscription does not know
-// of. Every confirmed message is on one of them.
-func (s *Subscription) isEndProven() bool {
-	latest, finalCount := s.order.latest, 0
-	for _, relay := range s.relays {
-		end := relay.end
-		if end.isFinal && protocol.HasCommonMajorityRelay(len(s.relays), end.maxRelayCount) &&
-			(end.latest.GetRun() == latest.GetRun() || end.latest.GetHead() == latest.GetHead()) {
-			finalCount++
-		}
-	}
-	return s.route.IsFinal && finalCount > len(s.relays)/2
-}
-
-// maintainDrain ends a closed stream once no relay has more to give, and reports what may be missing.
+// maintainDrain ends a closed stream at its end, or once nothing more arrives, and reports what may be missing. It gives a
+// running publisher drainTimeout to record its end.
 func (s *Subscription) maintainDrain() {
 	if !s.isClosed() {
 		return
 	}
-	isProven, isComplete := s.isEndProven(), !s.order.hasMissing()
-	for _, relay := range s.relays {
-		isComplete = isComplete && (relay.end.hasAnswered || isProven && relay.end.hasFailed)
+	end := s.findEnd()
+	hasAllAnswers := !slices.ContainsFunc(s.relays, func(relay *relayState) bool { return !relay.hasAnswered })
+	isComplete := hasAllAnswers && !s.start.isFixed
+	if s.start.isFixed && !s.order.hasMissing() {
+		isComplete = end.HasEnd && s.GetHead() >= end.LastSequence || s.route.LastRun == nil && hasAllAnswers
 	}
 	if !isComplete && !s.pollDeadline(s.end.progressAt.Add(drainTimeout)) {
 		return
 	}
 	if s.start.isFixed {
-		s.skipMissing(max(s.order.knownHead, s.order.latest.GetHead().Sequence))
-		s.reportPendingBranches()
-		if !isProven {
-			s.reportPossibleGap(math.MaxInt64)
+		s.skipMissing(max(s.order.knownHead, s.order.latest.GetHead(), end.LastSequence))
+		if end.HasEnd {
+			s.reportUncertainty(end.LastSequence, end.UncertainBefore, math.MaxInt64)
+		} else {
+			s.reportPossibleGap(s.GetHead(), math.MaxInt64)
 		}
-		s.releaseOutput()
 	}
 	s.endSubscription()
 }

@@ -26,21 +26,19 @@ func (m *model) missLastBatches() (earlier wire.Header) {
 func (m *model) leaveStream(relays []*modelRelay, latest wire.Header) {
 	for _, relay := range relays {
 		relay.setBehavior(behavior{})
-		relay.leaveStream(LinkEvent{IsFinal: true, Header: latest})
+		relay.leaveStream(LinkEvent{Header: latest})
 	}
 }
 
-// leaveLargerRoute closes the stream at relays whose last known route had maxRelayCount relays.
-func (m *model) leaveLargerRoute(maxRelayCount int) {
-	for _, relay := range m.relays {
-		relay.setBehavior(behavior{})
-		relay.leaveStream(LinkEvent{IsFinal: true, MaxRelayCount: uint32(maxRelayCount), Header: m.latest})
-	}
-	m.sendFinalRoute()
-}
-
+// sendFinalRoute closes the stream, whose publisher has recorded its end.
 func (m *model) sendFinalRoute() {
-	m.route.IsFinal = true
+	next := m.run.next
+	m.route.LastRun = &LastRun{RunID: next.RunID, HasEnd: true, LastSequence: next.Previous, UncertainBefore: next.UncertainBefore}
+	m.sendRoute()
+}
+
+func (m *model) sendUnendedRoute() {
+	m.route.LastRun = &LastRun{RunID: m.run.next.RunID}
 	m.sendRoute()
 }
 
@@ -54,7 +52,7 @@ func (m *model) requireUnknownEnd() {
 	m.t.Helper()
 	m.advance(2 * drainTimeout)
 	m.requireDelivery()
-	require.Equal(m.t, []Action{{Kind: ActionGap, Until: math.MaxInt64, IsUncertain: true}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
+	require.Equal(m.t, []Action{{Kind: ActionGap, After: m.core.GetHead(), Until: math.MaxInt64, IsUncertain: true}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
 }
 
 // forgetBatchesAfter leaves the reachable relays with nothing after the batch earlier.
@@ -76,7 +74,7 @@ func TestEndScenarios(t *testing.T) {
 			m.requireCompleteEnd()
 		},
 		"closed_stream_without_a_run": func(_ *testing.T, m *model) {
-			m.latest, m.isPublishing = wire.Header{}, false
+			m.latest, m.isPublishing, m.run = wire.Header{}, false, startRun(0, 0, false)
 			m.subscribe(Config{})
 			m.leaveStream(m.relays, m.latest)
 			m.sendFinalRoute()
@@ -104,7 +102,7 @@ func TestEndScenarios(t *testing.T) {
 			earlier := m.missLastBatches()
 			m.route.Relays = []protocol.RelayID{1}
 			m.sendRoute()
-			m.relays[0].leaveStream(LinkEvent{IsFinal: true, Header: earlier})
+			m.relays[0].leaveStream(LinkEvent{Header: earlier})
 			m.leaveStream(m.relays[1:], m.latest)
 			m.route.Relays = []protocol.RelayID{2, 3, 4}
 			m.sendFinalRoute()
@@ -123,40 +121,48 @@ func TestEndScenarios(t *testing.T) {
 		"closed_stream_with_unknown_end": func(_ *testing.T, m *model) {
 			m.missLastBatches()
 			m.setBehaviors(m.relays, behavior{isFrozen: true})
-			m.sendFinalRoute()
-			m.requireUnknownEnd()
-		},
-		"closed_stream_with_only_a_minority": func(_ *testing.T, m *model) {
-			m.forgetBatchesAfter(m.missLastBatches())
-			m.leaveStream(m.relays[:2], m.latest)
-			m.sendFinalRoute()
-			m.requireUnknownEnd()
-		},
-		"closed_stream_whose_relays_missed_a_lower_count": func(_ *testing.T, m *model) {
-			m.forgetBatchesAfter(m.missLastBatches())
-			m.leaveLargerRoute(len(m.relays) + 3)
-			m.requireUnknownEnd()
-		},
-		"closed_stream_whose_majorities_still_intersect": func(_ *testing.T, m *model) {
-			m.missLastBatches()
-			m.leaveLargerRoute(len(m.relays) + 1)
-			m.advance(2 * time.Second)
-			m.requireCompleteEnd()
-		},
-		"closed_stream_with_restarted_relays": func(_ *testing.T, m *model) {
-			m.forgetBatchesAfter(m.missLastBatches())
-			m.setBehaviors(m.relays, behavior{})
-			for _, relay := range m.relays {
-				relay.leaveStream(LinkEvent{Header: m.latest})
-			}
-			m.sendFinalRoute()
+			m.sendUnendedRoute()
 			m.requireUnknownEnd()
 		},
 		"closed_stream_with_empty_relays": func(_ *testing.T, m *model) {
 			m.missLastBatches()
 			m.leaveStream(m.relays, wire.Header{})
-			m.sendFinalRoute()
+			m.sendUnendedRoute()
 			m.requireUnknownEnd()
+		},
+		"closed_stream_whose_relays_hide_its_tail": func(t *testing.T, m *model) {
+			earlier := m.missLastBatches()
+			m.forgetBatchesAfter(earlier)
+			m.leaveStream(m.relays, m.latest)
+			m.sendFinalRoute()
+			m.advance(2 * drainTimeout)
+			require.Equal(t, []Action{{Kind: ActionGap, After: earlier.GetHead(), Until: m.run.next.Previous}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
+		},
+		"closed_stream_whose_end_only_a_relay_has": func(_ *testing.T, m *model) {
+			earlier := m.missLastBatches()
+			m.leaveStream(m.relays[:3], earlier)
+			m.leaveStream(m.relays[3:], m.latest)
+			m.sendUnendedRoute()
+			m.advance(2 * time.Second)
+			m.requireCompleteEnd()
+		},
+		"closed_stream_whose_end_follows_in_a_later_grant": func(_ *testing.T, m *model) {
+			m.subscribe(Config{})
+			m.publishBatches(2, time.Second)
+			m.leaveStream(m.relays, m.latest)
+			m.sendUnendedRoute()
+			m.advance(drainTimeout / 2)
+			m.sendFinalRoute()
+			m.requireCompleteEnd()
+		},
+		"closed_stream_whose_last_run_is_empty_after_a_crash": func(t *testing.T, m *model) {
+			m.subscribe(Config{})
+			m.publishBatches(2, time.Second)
+			hidden := m.hideBatches(new(*m.run))
+			m.run = startRun(2, m.getHead(), true)
+			m.sendFinalRoute()
+			m.requireOneGapAround(hidden)
+			require.Len(t, m.listActions(ActionEnd), 1)
 		},
 		"closed_stream_with_unknown_route": func(_ *testing.T, m *model) {
 			m.forgetBatchesAfter(m.missLastBatches())

@@ -20,8 +20,17 @@ type Route struct {
 	HasNewKeys bool
 	// HasNewPublisherKey is true when the key of every earlier frame has been replaced.
 	HasNewPublisherKey bool
-	// IsFinal is true when the stream has closed, and had this route last. It implies EventStreamClosed.
-	IsFinal bool
+	// LastRun is set when the stream has closed, and implies EventStreamClosed.
+	LastRun *LastRun
+}
+
+// LastRun is the ledger's record of a closed stream's last run.
+type LastRun struct {
+	RunID wire.RunID
+	// HasEnd is true when the next two fields hold the run's end.
+	HasEnd          bool
+	LastSequence    protocol.Sequence
+	UncertainBefore wire.Generation
 }
 
 // EventKind selects the fields of an Event that are set.
@@ -73,8 +82,7 @@ const (
 	ActionStart
 	// ActionDeliver passes a batch's messages above After to the application: Relay, Header, Frame, After.
 	ActionDeliver
-	// ActionGap tells the application of lost messages: After, Until, IsUncertain (there may have been none),
-	// IsRewind (the messages delivered above Until are revoked).
+	// ActionGap tells the application of lost messages: After, Until, IsUncertain (there may have been none).
 	ActionGap
 	// ActionFault names a link's fault, which a new grant may resolve: Relay, Fault.
 	ActionFault
@@ -96,17 +104,17 @@ type Claim struct {
 
 // Action is an output of a Subscription.
 type Action struct {
-	Kind                  ActionKind
-	Fault                 Fault
-	IsUncertain, IsRewind bool
-	IsRedundant           bool
-	Relay                 protocol.RelayID
-	Mode                  Mode
-	After, Until          protocol.Sequence
-	Header                wire.Header
-	Frame                 wire.Frame
-	Service               Service
-	Claim                 Claim
+	Kind         ActionKind
+	Fault        Fault
+	IsUncertain  bool
+	IsRedundant  bool
+	Relay        protocol.RelayID
+	Mode         Mode
+	After, Until protocol.Sequence
+	Header       wire.Header
+	Frame        wire.Frame
+	Service      Service
+	Claim        Claim
 }
 
 // Counters sums the valid batches that a Subscription's links received.

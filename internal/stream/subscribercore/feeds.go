@@ -99,7 +99,7 @@ func (s *Subscription) maintainFeeds() {
 
 // isAdvancingHead reports whether the relay's feed has just supplied the head, or has just started there.
 func (s *Subscription) isAdvancingHead(relay *relayState) bool {
-	return relay.hasFeed() && relay.link.head.Sequence == s.GetHead() && !s.pollDeadline(relay.repair.readyAt.Add(repairTimeout))
+	return relay.hasFeed() && relay.link.head == s.GetHead() && !s.pollDeadline(relay.repair.readyAt.Add(repairTimeout))
 }
 
 // holdsBacklog reports whether the relay's feed is supplying messages that another feed has passed. The relay may retain
@@ -113,7 +113,7 @@ func (s *Subscription) holdsBacklog(relay *relayState) bool {
 func (s *Subscription) isOnlyBacklogFeed(relay *relayState) bool {
 	retainsBacklog := func(other *relayState) bool {
 		link := other.link
-		return other != relay && other.hasFeed() && link.head.Sequence <= s.GetHead() && (link.isDelivering() || link.fault == FaultLate)
+		return other != relay && other.hasFeed() && link.head <= s.GetHead() && (link.isDelivering() || link.fault == FaultLate)
 	}
 	return relay.hasFeed() && relay.link.hasBacklog && !slices.ContainsFunc(s.relays, retainsBacklog) && s.isAdvancingHead(relay)
 }

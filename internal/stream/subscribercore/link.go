@@ -65,7 +65,7 @@ type Link struct {
 	hasBacklog bool
 
 	// head is the position of the live feed, and declaredUntil the end of the gaps that the relay declared above it.
-	head          wire.Position
+	head          protocol.Sequence
 	declaredUntil protocol.Sequence
 	// backlogUntil is the relay's head when the feed started.
 	backlogUntil protocol.Sequence
@@ -101,7 +101,7 @@ func NewLink(now time.Time, config LinkConfig) *Link {
 func (l *Link) IsOpen() bool { return l.isOpen && !l.isClosed }
 
 // GetHead returns the last message that the live feed has delivered or passed.
-func (l *Link) GetHead() wire.Position { return l.head }
+func (l *Link) GetHead() protocol.Sequence { return l.head }
 
 // GetLatest returns the live feed's last signed frame, or the zero Header.
 func (l *Link) GetLatest() wire.Header { return l.latest }
@@ -178,11 +178,11 @@ func (l *Link) classifyEvent(now time.Time, event LinkEvent) Observation {
 	case !l.hasFeed(): // The frame belongs to an earlier mode.
 	case event.Kind == LinkFrame:
 		return l.classifyFrame(now, event.Header)
-	case event.Kind == LinkGap && event.After <= max(l.head.Sequence, l.declaredUntil):
+	case event.Kind == LinkGap && event.After <= max(l.head, l.declaredUntil):
 		l.declaredUntil = max(l.declaredUntil, event.Until) // The next signed frame shows how much is missing.
 	case event.Kind == LinkStatus && event.IsStalled && l.latest.Type != wire.TypeRunEnd:
 		return l.raiseFault(FaultStall)
-	case event.Kind == LinkPong && event.Head > l.head.Sequence && event.Head >= l.latest.FirstSequence && l.fault != FaultStall:
+	case event.Kind == LinkPong && event.Head > l.head && event.Head >= l.latest.FirstSequence && l.fault != FaultStall:
 		return l.classifyClaimedHead(event.Head)
 	}
 	return Observation{}
@@ -191,11 +191,11 @@ func (l *Link) classifyEvent(now time.Time, event LinkEvent) Observation {
 // classifyClaimedHead takes a head above the feed's from a Pong, which follows every batch up to its head. The claim is
 // unsigned, so the feed stays where it is, and the next signed frame counts the same messages again.
 func (l *Link) classifyClaimedHead(head protocol.Sequence) Observation {
-	if l.head.Sequence == 0 && l.latest.RunID == 0 || l.head.Sequence < l.backlogUntil {
+	if l.head == 0 && l.latest.RunID == 0 || l.head < l.backlogUntil {
 		return l.raiseFault(FaultSilence)
 	}
 	l.fault = l.classifyOmission(head)
-	return Observation{Fault: l.fault, Missed: Count{Batches: 1, Messages: countMessages(l.head.Sequence, head)}}
+	return Observation{Fault: l.fault, Missed: Count{Batches: 1, Messages: countMessages(l.head, head)}}
 }
 
 func (l *Link) classifyOmission(until protocol.Sequence) Fault {
@@ -221,21 +221,21 @@ func (l *Link) startFeed(now time.Time, ack LinkEvent) Observation {
 		return Observation{}
 	}
 	mode, proven := l.config.Mode, ack.Header.GetHead()
-	l.head = wire.Position{Sequence: min(ack.After, proven.Sequence)}
+	l.head = min(ack.After, proven)
 	if mode.Start == StartAfter {
-		l.head.Sequence = max(l.head.Sequence, mode.After)
+		l.head = max(l.head, mode.After)
 	}
-	l.latest, l.declaredUntil, l.burstLength, l.backlogUntil = wire.Header{}, 0, 0, proven.Sequence
+	l.latest, l.declaredUntil, l.burstLength, l.backlogUntil = wire.Header{}, 0, 0, proven
 	l.sampledAt, l.isCatchingUp, l.hasBacklog = time.Time{}, false, false
-	l.mayPing = ack.Header.MessageCount > 0 || l.head.Sequence < proven.Sequence
-	if l.head.Sequence == proven.Sequence {
-		l.head, l.latest = proven, ack.Header
+	l.mayPing = ack.Header.MessageCount > 0 || l.head < proven
+	if l.head == proven {
+		l.latest = ack.Header
 	}
 	switch {
 	case ack.Header.RunID == 0, ack.IsStalled && ack.Header.Type != wire.TypeRunEnd:
 		return l.raiseFault(FaultStall)
-	case mode.Start == StartAfter && l.head.Sequence > mode.After:
-		return Observation{Fault: FaultDeclaredGap, Missed: Count{Batches: 1, Messages: countMessages(mode.After, l.head.Sequence)}}
+	case mode.Start == StartAfter && l.head > mode.After:
+		return Observation{Fault: FaultDeclaredGap, Missed: Count{Batches: 1, Messages: countMessages(mode.After, l.head)}}
 	}
 	return Observation{}
 }
@@ -245,8 +245,8 @@ func (l *Link) classifyFrame(now time.Time, header wire.Header) (observation Obs
 	if continuity == wire.Stale || !header.IsAfter(l.latest) {
 		return Observation{} // A replayed frame is no progress.
 	}
-	if continuity == wire.Missing && (l.head.Sequence != 0 || l.latest.RunID != 0) {
-		observation.Fault, observation.Missed = l.classifyOmission(header.Previous.Sequence), l.countMissed(header)
+	if continuity == wire.Missing && (l.head != 0 || l.latest.RunID != 0) {
+		observation.Fault, observation.Missed = l.classifyOmission(header.Previous), l.countMissed(header)
 	}
 	l.advanceFeed(now, header)
 	l.recordDelay(now, l.getDelay(now, header))
@@ -304,9 +304,7 @@ func (l *Link) advanceFeed(now time.Time, header wire.Header) {
 	if l.burstLength++; !isLiveBatch || interval >= wire.BurstInterval || header.GetRun() != l.latest.GetRun() {
 		l.burstLength = 0
 	}
-	if head := header.GetHead(); head.Sequence >= l.head.Sequence {
-		l.head = head
-	}
+	l.head = max(l.head, header.GetHead())
 	l.latest, l.invalidCount, l.silentSince, l.answeredSilence = header, 0, now, 0
 }
 
@@ -315,10 +313,10 @@ func (l *Link) countMissed(header wire.Header) Count {
 	if header.GetRun() == l.latest.GetRun() {
 		expected := uint64(l.latest.BatchNumber) + countBatch(l.latest).Batches
 		batchCount = max(uint64(header.BatchNumber), expected+1) - expected
-	} else if wire.GetGeneration(l.head.Sequence) < header.GetRun().Generation {
+	} else if wire.GetGeneration(l.head) < header.GetRun().Generation {
 		batchCount = max(uint64(header.BatchNumber)-1, 1)
 	}
-	return Count{Batches: batchCount - min(batchCount, l.invalidCount), Messages: countMessages(l.head.Sequence, header.Previous.Sequence)}
+	return Count{Batches: batchCount - min(batchCount, l.invalidCount), Messages: countMessages(l.head, header.Previous)}
 }
 
 // countMessages returns the number of messages in (after, until] that belong to the run of until, and at least 1.

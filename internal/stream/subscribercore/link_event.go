@@ -23,8 +23,6 @@ const (
 type Mode struct {
 	Start Start
 	After protocol.Sequence
-	// ResumedSequence selects LinkEvent.AfterBatch. A resumed Subscription sets it in each of its actions.
-	ResumedSequence protocol.Sequence
 }
 
 // LinkEventKind selects the fields of a LinkEvent that are set.
@@ -34,7 +32,7 @@ const (
 	// LinkTick is due at Link.GetWakeTime.
 	LinkTick LinkEventKind = iota
 	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, HasInvalidProof,
-	// IsUnauthenticated, Branches, AfterBatch.
+	// IsUnauthenticated.
 	LinkAck
 	// LinkFrame is a Batch, Heartbeat or RunEnd of the live feed: Header and, for a Batch, Frame.
 	LinkFrame
@@ -42,7 +40,7 @@ const (
 	LinkInvalid
 	// LinkGap is a Gap: After, Until.
 	LinkGap
-	// LinkStatus is a Status: IsStalled, Branches.
+	// LinkStatus is a Status: IsStalled.
 	LinkStatus
 	// LinkPong is a Pong: Head.
 	LinkPong
@@ -50,7 +48,7 @@ const (
 	LinkRepairData
 	// LinkRepairEnd ends the answer to the oldest unanswered Repair: Head.
 	LinkRepairEnd
-	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, IsFinal, MaxRelayCount, Header (as in LinkAck), Branches.
+	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, Header (as in LinkAck).
 	LinkClosed
 	// LinkQueued means that the dial waits behind others of the same host.
 	LinkQueued
@@ -68,17 +66,10 @@ type LinkEvent struct {
 	HasInvalidProof bool
 	// IsUnauthenticated is true when others than the relay can alter the connection's frames.
 	IsUnauthenticated bool
-	// IsUnassigned is true when the relay does not carry the stream. IsFinal adds its claim that it has acknowledged no
-	// message above the head of Header.
-	IsUnassigned, IsFinal bool
-	// MaxRelayCount is Close.max_relay_count.
-	MaxRelayCount uint32
+	// IsUnassigned is true when the relay does not carry the stream.
+	IsUnassigned bool
 	// Header has a verified signature.
 	Header wire.Header
-	// Branches has the verified branch proofs. They are no frames of the live feed.
-	Branches []wire.Header
-	// AfterBatch, unless nil, is a verified SubscribeAck.after_proof.
-	AfterBatch *wire.Header
 	// After, Until and Head are the relay's unsigned claims.
 	After, Until, Head protocol.Sequence
 	// Frame and Err are opaque to a Link, and may be nil. A Subscription returns them to its driver.

@@ -17,7 +17,7 @@ type linkFixture struct {
 }
 
 func newLinkFixture(timing Timing, isUnauthenticated bool) *linkFixture {
-	f := &linkFixture{Link: NewLink(origin, LinkConfig{Timing: timing}), now: origin, run: startRun(1, wire.Position{}, true)}
+	f := &linkFixture{Link: NewLink(origin, LinkConfig{Timing: timing}), now: origin, run: startRun(1, 0, true)}
 	f.send(LinkEvent{Kind: LinkAck, Header: f.newHeartbeat(), IsUnauthenticated: isUnauthenticated})
 	f.sendFrame(f.newBatch())
 	return f
@@ -56,22 +56,22 @@ func TestLinkClassifiesEvents(t *testing.T) {
 			return f.sendFrame(f.newHeartbeat())
 		}, Observation{Fault: FaultSkip, Missed: batch}},
 		"skip before pong": {func(f *linkFixture) Observation {
-			return f.send(LinkEvent{Kind: LinkPong, Head: f.newBatch().GetHead().Sequence})
+			return f.send(LinkEvent{Kind: LinkPong, Head: f.newBatch().GetHead()})
 		}, Observation{Fault: FaultSkip, Missed: batch}},
 		"skip of the end of a run": {func(f *linkFixture) Observation {
 			f.run = startRun(2, f.newBatch().GetHead(), false)
 			return f.sendFrame(f.newHeartbeat())
 		}, Observation{Fault: FaultSkip, Missed: batch}},
 		"crash of the publisher": {func(f *linkFixture) Observation {
-			f.run = startRun(2, wire.Position{}, true)
+			f.run = startRun(2, 0, true)
 			return f.sendFrame(f.newBatch())
 		}, Observation{Delivered: batch}},
 		"declared gap": {func(f *linkFixture) Observation {
-			f.send(LinkEvent{Kind: LinkGap, After: f.GetHead().Sequence, Until: f.newBatch().GetHead().Sequence})
+			f.send(LinkEvent{Kind: LinkGap, After: f.GetHead(), Until: f.newBatch().GetHead()})
 			return f.sendFrame(f.newHeartbeat())
 		}, Observation{Fault: FaultDeclaredGap, Missed: batch}},
 		"gap that declares too little": {func(f *linkFixture) Observation {
-			f.send(LinkEvent{Kind: LinkGap, After: f.GetHead().Sequence + 1, Until: f.newBatch().GetHead().Sequence})
+			f.send(LinkEvent{Kind: LinkGap, After: f.GetHead() + 1, Until: f.newBatch().GetHead()})
 			return f.sendFrame(f.newHeartbeat())
 		}, Observation{Fault: FaultSkip, Missed: batch}},
 		"invalid frame": {
@@ -85,7 +85,7 @@ func TestLinkClassifiesEvents(t *testing.T) {
 		}, Observation{Fault: FaultSkip, Missed: Count{Messages: 10}}},
 		"unrequested acknowledgement": {func(f *linkFixture) Observation {
 			skipped := f.newBatch()
-			return f.send(LinkEvent{Kind: LinkAck, Header: skipped, After: skipped.GetHead().Sequence})
+			return f.send(LinkEvent{Kind: LinkAck, Header: skipped, After: skipped.GetHead()})
 		}, Observation{Fault: FaultInvalid, Missed: Count{Batches: 1}}},
 		"stall": {func(f *linkFixture) Observation { return f.send(LinkEvent{Kind: LinkStatus, IsStalled: true}) }, Observation{Fault: FaultStall}},
 		"stall after the end of a run": {func(f *linkFixture) Observation {

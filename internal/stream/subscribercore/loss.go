@@ -86,9 +86,9 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 	} else if event.Kind == LinkAck && s.loss.connectedAt.Before(s.relays[0].dialedAt) {
 		s.loss.connectedAt = s.now
 	}
-	isOldGap := fault == FaultDeclaredGap && event.Header.Previous.Sequence <= s.relays[0].link.backlogUntil
+	isOldGap := fault == FaultDeclaredGap && event.Header.Previous <= s.relays[0].link.backlogUntil
 	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate && !isOldGap {
-		s.loss.omittedUntil, s.loss.omissionFault = event.Header.Previous.Sequence, fault
+		s.loss.omittedUntil, s.loss.omissionFault = event.Header.Previous, fault
 	}
 }
 
@@ -146,7 +146,7 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 	case relay == primary:
 		loss.policy.RecordDelivery(s.now, 1)
 	case header.FirstSequence <= loss.omittedUntil:
-		s.recordLoss(s.now, header.Previous.Sequence, header.FirstSequence, header.GetHead().Sequence, loss.omissionFault)
+		s.recordLoss(s.now, header.Previous, header.FirstSequence, header.GetHead(), loss.omissionFault)
 	case len(loss.pending) < maxPendingBatches && !header.GetPublishTime().Add(-s.route.ClockOffset).Before(loss.replacedAt):
 		if batch, isOwed := s.newPendingBatch(relay.link, header); isOwed {
 			loss.pending = slices.Insert(loss.pending, index, batch)
@@ -158,7 +158,7 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 // backup that answered at once that is the publication, unless the primary declares a stall, which may be the publisher's.
 func (s *Subscription) newPendingBatch(backup *Link, header wire.Header) (batch pendingBatch, isOwed bool) {
 	primary, delay := s.relays[0].link, backup.getDelay(s.now, header)
-	batch = pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, last: header.GetHead().Sequence, arrivedAt: s.now}
+	batch = pendingBatch{after: header.Previous, first: header.FirstSequence, last: header.GetHead(), arrivedAt: s.now}
 	timeLimit, age := s.route.Deadline+backup.queueDelay, time.Duration(0)
 	isPromptBacklog := header.FirstSequence <= backup.backlogUntil && !s.loss.currentAt.IsZero() && (primary == nil || primary.fault != FaultStall)
 	if isPromptBacklog {

@@ -46,8 +46,6 @@ type modelRelay struct {
 	hasUnknownKey bool
 	// awaitsFill means that the relay acknowledges a start before its history, because it asks its peers for that range.
 	awaitsFill bool
-	// branches are in the acknowledgement of StartRepairOnly and StartAfter.
-	branches []wire.Header
 }
 
 type modelConnection struct {
@@ -132,10 +130,10 @@ func (r *modelRelay) forwardFrame(header wire.Header) {
 	case random.Float64() < r.corruptRate:
 		r.sendLive(LinkEvent{Kind: LinkInvalid})
 	default:
-		if r.declaresGaps && header.Previous.Sequence > connection.position {
-			r.sendLive(LinkEvent{Kind: LinkGap, After: connection.position, Until: header.Previous.Sequence})
+		if r.declaresGaps && header.Previous > connection.position {
+			r.sendLive(LinkEvent{Kind: LinkGap, After: connection.position, Until: header.Previous})
 		}
-		connection.position = header.GetHead().Sequence
+		connection.position = header.GetHead()
 		r.sendLive(LinkEvent{Kind: LinkFrame, Header: header})
 	}
 }
@@ -196,7 +194,7 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	m := r.model
 	if r.isEmpty {
 		connection.isLive = mode.Start != StartRepairOnly
-		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead().Sequence, IsRestored: r.restored.RunID != 0, HasInvalidProof: r.hasUnknownKey}, 0)
+		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead(), IsRestored: r.restored.RunID != 0, HasInvalidProof: r.hasUnknownKey}, 0)
 		if r.hasUnknownKey {
 			r.sendEvent(connection, LinkEvent{Kind: LinkInvalid}, 0)
 		}
@@ -206,19 +204,13 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	if mode.Start == StartAfter {
 		after = mode.After
 	} else if mode.Start == StartLatest && len(m.batches) > 0 {
-		after = m.batches[len(m.batches)-1].Previous.Sequence
+		after = m.batches[len(m.batches)-1].Previous
 	}
 	connection.isLive, connection.position = mode.Start != StartRepairOnly, max(after, r.retainedAfter)
 	if !r.awaitsFill {
 		after = connection.position
 	}
 	ack := LinkEvent{Kind: LinkAck, Header: m.latest, After: after, IsStalled: !m.isPublishing}
-	if batches := m.listBatches(mode.ResumedSequence-1, mode.ResumedSequence); len(batches) > 0 && mode.ResumedSequence > r.retainedAfter {
-		ack.AfterBatch = new(batches[0])
-	}
-	if !connection.isLive || mode.Start == StartAfter {
-		ack.Branches = r.branches
-	}
 	r.sendEvent(connection, ack, 0)
 	for _, header := range m.listBatches(connection.position, math.MaxInt64) {
 		r.forwardFrame(header)

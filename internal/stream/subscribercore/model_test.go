@@ -27,11 +27,13 @@ var (
 // run numbers the headers of one publisher run.
 type run struct{ next wire.Header }
 
-func startRun(index int, previous wire.Position, isPreviousUncertain bool) *run {
-	return &run{next: wire.Header{
-		RunID: wire.RunID(index), BatchNumber: 1, FirstSequence: (wire.MinGeneration + wire.Generation(index)).GetFirstSequence(),
-		Previous: previous, IsPreviousUncertain: isPreviousUncertain,
-	}}
+func startRun(index int, previous protocol.Sequence, isPreviousUncertain bool) *run {
+	generation := wire.MinGeneration + wire.Generation(index)
+	started := &run{next: wire.Header{RunID: wire.RunID(index), BatchNumber: 1, FirstSequence: generation.GetFirstSequence(), Previous: previous}}
+	if isPreviousUncertain {
+		started.next.UncertainBefore = generation
+	}
+	return started
 }
 
 func (r *run) newHeader(now time.Time, frameType wire.FrameType, messageCount int) wire.Header {
@@ -39,7 +41,7 @@ func (r *run) newHeader(now time.Time, frameType wire.FrameType, messageCount in
 	header.Type, header.MessageCount, header.PublishedAtMicros = frameType, messageCount, now.UnixMicro()
 	if messageCount > 0 {
 		r.next.BatchNumber++
-		r.next.FirstSequence, r.next.Previous, r.next.IsPreviousUncertain = header.GetNextSequence(), header.GetHead(), false
+		r.next.FirstSequence, r.next.Previous, r.next.UncertainBefore = header.GetNextSequence(), header.GetHead(), 0
 	}
 	return header
 }
@@ -85,7 +87,7 @@ type model struct {
 }
 
 func newModel(t *testing.T, seed uint64, relayCount int) *model {
-	m := &model{t: t, now: origin, random: rand.New(rand.NewPCG(seed, 0)), frame: make(wire.Frame, 200), run: startRun(0, wire.Position{}, false)}
+	m := &model{t: t, now: origin, random: rand.New(rand.NewPCG(seed, 0)), frame: make(wire.Frame, 200), run: startRun(0, 0, false)}
 	m.route = Route{Timing: defaultTiming, LaunchTime: protocol.NewTimestamp(origin), MayReport: true}
 	for index := range relayCount {
 		m.relays = append(m.relays, &modelRelay{model: m, id: protocol.RelayID(index + 1)})
@@ -205,10 +207,10 @@ func (m *model) publishBatches(batchCount int, interval time.Duration) {
 	}
 }
 
-func (m *model) getHead() protocol.Sequence { return m.latest.GetHead().Sequence }
+func (m *model) getHead() protocol.Sequence { return m.latest.GetHead() }
 
 func (m *model) listBatches(after, until protocol.Sequence) []wire.Header {
-	first := sort.Search(len(m.batches), func(index int) bool { return m.batches[index].GetHead().Sequence > after })
+	first := sort.Search(len(m.batches), func(index int) bool { return m.batches[index].GetHead() > after })
 	end := sort.Search(len(m.batches), func(index int) bool { return m.batches[index].FirstSequence > until })
 	return m.batches[first:max(first, end)]
 }

@@ -27,7 +27,7 @@ type bufferedBatch struct {
 
 // orderState puts the batches of all links in order.
 type orderState struct {
-	head wire.Position
+	head protocol.Sequence
 	// knownHead is the highest signed position that a live feed has passed. Only a repair supplies what is missing below.
 	knownHead protocol.Sequence
 	// buffer is sorted, and messages are missing before its first batch.
@@ -38,15 +38,14 @@ type orderState struct {
 	// latest is the latest signed frame or proof. isLatestPending is true until the head has reached it.
 	latest          wire.Header
 	isLatestPending bool
-	// The application knows that messages between uncertainAfter and uncertainBefore may be lost.
-	uncertainAfter, uncertainBefore protocol.Sequence
+	// The application knows that the messages in (uncertainAfter, uncertainUntil] may be lost.
+	uncertainAfter, uncertainUntil protocol.Sequence
 	// A run that began at or below runStart did so before the subscription, and is no gap.
 	runStart protocol.Sequence
-	// minorityRun is the last one that has been reported.
-	minorityRun wire.Run
+	// provisional is the highest provisional generation that has been reported.
+	provisional wire.Generation
 	// optional is the message that StartLatest selects, if no feed is known to carry it. It is no gap if all relays lack it.
 	optional protocol.Sequence
-	branches branchState
 }
 
 // acceptEvent takes what a link event proves or carries. It returns true for the first copy of a batch.
@@ -55,7 +54,7 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 	if header.RunID == 0 {
 		return false
 	}
-	passed := header.GetHead().Sequence
+	passed := header.GetHead()
 	order.raiseLatest(header)
 	if event.Kind == LinkAck {
 		if passed = min(passed, event.After); !relay.link.hasFeed() {
@@ -116,10 +115,7 @@ func (s *Subscription) deliverBatches() {
 			break
 		}
 		if continuity != wire.Stale {
-			if order.recordRunChange(batch.header, s.config.Mode.After > 0); len(order.branches.pending) > 0 {
-				s.checkBranches() // A consumer may exit after this batch, and resume above the branch.
-			}
-			s.emitAction(Action{Kind: ActionDeliver, Relay: batch.relay, Header: batch.header, Frame: batch.frame, After: order.head.Sequence})
+			s.emitAction(Action{Kind: ActionDeliver, Relay: batch.relay, Header: batch.header, Frame: batch.frame, After: order.head})
 			order.head = batch.header.GetHead()
 			s.extendDrain()
 		}
@@ -136,52 +132,53 @@ func (s *Subscription) deliverBatches() {
 
 // checkContinuity compares header with the head, and reports a possible gap between them once.
 func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
-	order := &s.order
-	continuity := header.Classify(order.head)
-	if continuity == wire.Contiguous && order.head.Sequence == 0 && header.IsPreviousUncertain {
-		continuity = wire.Uncertain // A relay takes such a frame as its first, but the subscription may precede that earlier run.
+	continuity := header.Classify(s.order.head)
+	switch generation := header.GetRun().Generation; {
+	case continuity == wire.Missing, continuity == wire.Stale:
+	case header.IsProvisional && generation > s.order.provisional:
+		s.reportProvisionalRun(s.order.head, generation)
+	case continuity == wire.Uncertain:
+		s.reportUncertainty(header.Previous, header.UncertainBefore, header.FirstSequence-1)
 	}
-	uncertaintyEnd := header.GetUncertaintyEnd()
-	isReported := order.head.Sequence == order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore
-	continuedEnd := s.getContinuedRunEnd(&header)
-	if continuedEnd > order.branches.reportedUntil {
-		s.start.unreportedUntil = s.config.Mode.After
-	}
-	if continuity != wire.Missing && continuity != wire.Stale && header.RunID.IsMinority() && header.GetRun() != order.minorityRun {
-		s.reportMinorityRun(header.GetRun())
-	} else if continuity == wire.Uncertain && !isReported && uncertaintyEnd > order.runStart {
-		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
-		s.reportPossibleGap(max(header.FirstSequence-1, order.head.Sequence))
-	}
-	s.reportBranch(continuedEnd) // An earlier gap may include the run of header, and omit the one that it continues.
 	return continuity
 }
 
-// getContinuedRunEnd returns 0, or the end of a run below the resumed one that a run above it continues. That is then no branch.
-func (s *Subscription) getContinuedRunEnd(header *wire.Header) protocol.Sequence {
-	previous, resumed := header.Previous.Sequence, wire.GetGeneration(s.config.Mode.After)
-	if previous > 0 && wire.GetGeneration(previous) < resumed && resumed < header.GetRun().Generation {
-		return getGenerationEnd(previous)
+// reportUncertainty takes what a run's first frame, or the stream's end, states of the messages through until. The head is at
+// least previous.
+func (s *Subscription) reportUncertainty(previous protocol.Sequence, uncertainBefore wire.Generation, until protocol.Sequence) {
+	order, after := &s.order, s.order.head
+	switch generation := wire.GetGeneration(previous); {
+	case after == previous && uncertainBefore == 0:
+		return
+	case after == previous:
+		until = uncertainBefore.GetFirstSequence() - 1
+	case previous > 0 && max(generation, order.provisional) < wire.GetGeneration(after):
+		after = generation.GetFirstSequence() - 1 // A run that the ledger never had, such as a thief's, has hidden that one.
 	}
-	return 0
+	if isReported := order.head == order.uncertainAfter && until <= order.uncertainUntil; !isReported && until >= order.runStart {
+		s.reportPossibleGap(after, max(until, order.head))
+	}
 }
 
-// reportPossibleGap reports the range from the head through until. The first such gap includes the runs before the start,
-// because the subscription may never see the run under which their last messages were confirmed.
-func (s *Subscription) reportPossibleGap(until protocol.Sequence) {
-	after := s.GetHead()
-	if s.start.unreportedUntil > 0 {
-		after, s.start.unreportedUntil = 0, 0
-	}
+// reportProvisionalRun covers the whole generation, in which another run may get messages confirmed.
+func (s *Subscription) reportProvisionalRun(after protocol.Sequence, generation wire.Generation) {
+	s.order.provisional = generation
+	s.reportPossibleGap(after, generation.GetLastSequence())
+}
+
+func (s *Subscription) reportPossibleGap(after, until protocol.Sequence) {
+	s.order.uncertainAfter, s.order.uncertainUntil = s.order.head, until
 	s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: true})
 }
 
-// reportMinorityRun reports a possible gap through the end of the run's generation. The other relays may confirm an earlier
-// run, or another one with the same sequence numbers.
-func (s *Subscription) reportMinorityRun(run wire.Run) {
-	order, until := &s.order, (run.Generation+1).GetFirstSequence()-1
-	order.minorityRun, order.uncertainAfter, order.uncertainBefore = run, order.head.Sequence, until
-	s.reportPossibleGap(until)
+// requestHigherRun restarts a feed that goes on below the head's generation, after that has stopped. The feed then fails, so
+// backups are tried, and its relay asks the publisher to number above the head.
+func (s *Subscription) requestHigherRun(relay *relayState, header wire.Header) {
+	latest := s.order.latest
+	if header.GetRun().Generation < wire.GetGeneration(s.order.head) && relay.hasFeed() && relay.link.IsCurrent() &&
+		header.GetPublishTime().Sub(latest.GetPublishTime()) > s.route.Deadline {
+		s.setMode(relay, Mode{Start: StartAfter, After: s.order.head})
+	}
 }
 
 // evictBatches discards the highest batches, so that those which can be delivered first always fit.
@@ -189,9 +186,9 @@ func (s *Subscription) evictBatches() {
 	for order := &s.order; order.bufferedBytes > maxBufferedBytes; {
 		lastIndex := len(order.buffer) - 1
 		order.bufferedBytes -= GetQueuedSize(order.buffer[lastIndex].frame)
-		order.evictedUntil = max(order.evictedUntil, order.buffer[lastIndex].header.GetHead().Sequence)
+		order.evictedUntil = max(order.evictedUntil, order.buffer[lastIndex].header.GetHead())
 		order.buffer = slices.Delete(order.buffer, lastIndex, lastIndex+1)
-		bufferEnd := order.buffer[lastIndex-1].header.GetHead().Sequence
+		bufferEnd := order.buffer[lastIndex-1].header.GetHead()
 		for _, relay := range s.relays {
 			relay.repair.forgetAbove(bufferEnd)
 			relay.repair.failedUntil = min(relay.repair.failedUntil, bufferEnd)
@@ -199,19 +196,19 @@ func (s *Subscription) evictBatches() {
 	}
 }
 
-func (o *orderState) hasMissing() bool { return o.knownHead > o.head.Sequence }
+func (o *orderState) hasMissing() bool { return o.knownHead > o.head }
 
 // listMissing yields the missing ranges (after, until] above floor, in order. It omits the range above the buffer while
 // the buffer has little room for it.
 func (o *orderState) listMissing(floor protocol.Sequence) iter.Seq2[protocol.Sequence, protocol.Sequence] {
 	return func(yield func(after, until protocol.Sequence) bool) {
-		after := max(floor, o.head.Sequence)
+		after := max(floor, o.head)
 		index, _ := slices.BinarySearchFunc(o.buffer, after+1, compareBatch)
 		for _, batch := range o.buffer[index:] {
-			if until := batch.header.Previous.Sequence; until > after && !yield(after, until) {
+			if until := batch.header.Previous; until > after && !yield(after, until) {
 				return
 			}
-			after = batch.header.GetHead().Sequence
+			after = batch.header.GetHead()
 		}
 		if o.knownHead > after && o.bufferedBytes < maxBufferedBytes/2 {
 			yield(after, o.knownHead)
@@ -221,27 +218,23 @@ func (o *orderState) listMissing(floor protocol.Sequence) iter.Seq2[protocol.Seq
 
 // skipMissing reports every missing range up to limit as a gap, and delivers the batches behind it.
 func (s *Subscription) skipMissing(limit protocol.Sequence) {
-	for order := &s.order; order.head.Sequence < limit; {
+	for order := &s.order; order.head < limit; {
 		until := limit
 		if len(order.buffer) > 0 {
-			until = min(until, order.buffer[0].header.Previous.Sequence)
+			until = min(until, order.buffer[0].header.Previous)
 		}
-		if after := max(order.head.Sequence, order.optional); until > after {
+		if after := max(order.head, order.optional); until > after {
 			s.reportLostRange(after, until)
 		}
-		order.head = wire.Position{Sequence: until}
+		order.head = until
 		s.deliverBatches()
 	}
 }
 
 func (s *Subscription) reportLostRange(after, until protocol.Sequence) {
 	if after == 0 { // No relay knew the stream when the subscription started, so the range may precede it.
-		s.reportPossibleGap(until)
+		s.reportPossibleGap(0, until)
 		return
-	}
-	// The range includes the first batch of a later run, which may have been uncertain.
-	if s.start.unreportedUntil > 0 && wire.GetGeneration(until).GetFirstSequence() > max(after, s.order.runStart) {
-		s.reportPossibleGap(s.start.unreportedUntil)
 	}
 	s.emitAction(Action{Kind: ActionGap, After: after, Until: until})
 }

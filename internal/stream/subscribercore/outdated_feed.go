@@ -10,7 +10,7 @@ type outdatedFeed struct {
 	hasReplacedKey bool
 }
 
-// keepOutdatedFeed reports whether the relay's link outlasts the new keys of route. None outlasts two changes or a revocation.
+// keepOutdatedFeed reports whether the relay's link outlasts the new keys of route. None outlasts two changes.
 func (s *Subscription) keepOutdatedFeed(relay *relayState, route Route) bool {
 	if !relay.hasFeed() || !s.isPaused && !relay.isDeparted || relay.link.outdated.lastGeneration != 0 || s.order.latest.RunID == 0 {
 		return false

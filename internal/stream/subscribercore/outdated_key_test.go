@@ -1,13 +1,10 @@
 package subscribercore
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // subscribeWithUnknownKey subscribes while the first invalidCount relays show an invalid head proof, and the others none.
@@ -37,25 +34,6 @@ func (m *model) requireStartAfterNewKey(start Start) Action {
 	return m.listActions(ActionStart)[0]
 }
 
-// resumeAfterRevokedRun resumes in a run that no relay has, above the one that goes on.
-func (m *model) resumeAfterRevokedRun() {
-	m.publishBatches(1, time.Second)
-	m.subscribe(Config{Mode: Mode{Start: StartAfter, After: (m.latest.GetRun().Generation + 1).GetFirstSequence()}})
-	m.publishBatches(3, time.Second)
-	m.advance(2 * epochLength / 20)
-}
-
-func TestResumeAfterARevokedRunDeliversTheRunThatGoesOn(t *testing.T) {
-	t.Parallel()
-	m := newModel(t, 1, 5)
-	m.resumeAfterRevokedRun()
-	var violation error
-	if len(m.listActions(ActionDeliver)) == 0 {
-		violation = errors.New("none of 3 batches was delivered")
-	}
-	expectedfailure.Require(t, "resume-after-revoked-run-delivers-nothing", violation, `none of \d+ batches was delivered`)
-}
-
 func TestOutdatedKeyScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"start_waits_for_the_publisher_key": func(t *testing.T, m *model) {
@@ -66,9 +44,16 @@ func TestOutdatedKeyScenarios(t *testing.T) {
 			start := m.requireStartAfterNewKey(StartLatest)
 			require.Equal(t, m.getHead()-1, start.After)
 		},
-		"resume_after_a_revoked_run": func(_ *testing.T, m *model) {
-			m.resumeAfterRevokedRun()
-			m.requireOneGapAround(m.batches[len(m.batches)-1])
+		"resume_after_a_revoked_run": func(t *testing.T, m *model) {
+			revoked := m.hideBatches(startRun(1000, 0, false))
+			m.publishBatches(2, time.Second)
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: revoked.GetHead()}})
+			m.publishBatches(2, time.Second)
+			hidden := m.latest
+			m.run = startRun(1001, hidden.GetHead(), false) // The relays have shown the publisher the cursor.
+			m.publishBatches(2, time.Second)
+			m.requireOneGapAround(hidden)
+			require.Len(t, m.listActions(ActionDeliver), 2)
 		},
 		"latest_starts_at_a_valid_frame_after_invalid_proofs": func(t *testing.T, m *model) {
 			m.subscribeWithUnknownKey(StartLatest, len(m.relays))

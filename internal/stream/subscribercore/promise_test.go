@@ -56,10 +56,10 @@ func appendSequences(sequences []protocol.Sequence, header wire.Header, after pr
 }
 
 func TestCheckerFindsEachViolation(t *testing.T) {
-	source := startRun(1, wire.Position{}, false)
+	source := startRun(1, 0, false)
 	published := []wire.Header{source.newHeader(origin, wire.TypeBatch, 2), source.newHeader(origin, wire.TypeBatch, 2)}
 	start, first, second := Action{Kind: ActionStart}, Action{Kind: ActionDeliver, Header: published[0]}, Action{Kind: ActionDeliver, Header: published[1]}
-	gap := Action{Kind: ActionGap, Until: published[0].GetHead().Sequence}
+	gap := Action{Kind: ActionGap, Until: published[0].GetHead()}
 	skippedCount, err := checkDelivery(published, []Action{start, gap, second})
 	require.NoError(t, err)
 	require.Equal(t, 2, skippedCount)

@@ -35,8 +35,9 @@ type relayState struct {
 	neededAt       time.Time
 	idleCloseCount int
 	repair         repairState
-	end            relayEnd
-	isDeparted     bool
+	// hasAnswered means that the relay has shown its last head of the closed stream.
+	hasAnswered bool
+	isDeparted  bool
 	// mayRedial is false from the redial of a departed relay until it advances the head.
 	mayRedial bool
 	// mayRepeatTimeout means that a departed relay has done so, or that no relay was reachable, during its present timeout.
@@ -48,9 +49,6 @@ type relayState struct {
 	hasProof, hasNoProof bool
 	// hasInvalidProof adds to hasNoProof that the relay has shown a proof that failed verification.
 	hasInvalidProof bool
-	// earlyBranches has the relay's branches that precede the start of a resumed subscription, one for each run. Another relay
-	// may still backdate that start.
-	earlyBranches []wire.Header
 }
 
 func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }
@@ -95,13 +93,9 @@ func (s *Subscription) addJitter(delay time.Duration) time.Duration {
 
 // setRoute keeps the links and the order of the relays that remain.
 func (s *Subscription) setRoute(route Route) {
-	if polled := s.branchPoll.relay; polled != nil && (route.HasNewKeys || !slices.Contains(route.Relays, polled.id)) {
-		s.closeBranchPoll()
-	}
 	if route.HasNewPublisherKey && !s.start.isFixed {
 		s.resetStart()
 	}
-	s.start.precedesKeyChange = s.start.precedesKeyChange || route.HasNewPublisherKey && s.start.isFixed
 	if route.HasNewPublisherKey && s.order.latest.RunID != 0 {
 		s.order.latest.HasReplacedKey = true
 	}
@@ -139,10 +133,10 @@ func (s *Subscription) setRoute(route Route) {
 		primary := findRelay(relays, primaryID)
 		relays = slices.Insert(removeRelay(relays, primary), 0, primary)
 	}
-	if !route.IsFinal || !s.route.IsFinal {
+	if route.LastRun == nil || s.route.LastRun == nil {
 		s.end = endState{}
 	}
-	if s.route, s.relays = route, relays; route.IsFinal {
+	if s.route, s.relays = route, relays; route.LastRun != nil {
 		s.startDrain()
 	}
 	if s.loss.policy == nil || primaryID != s.loss.relay {
@@ -173,9 +167,6 @@ func (s *Subscription) ensureLink(relay *relayState, mode Mode, pass search) boo
 }
 
 func (s *Subscription) dialRelay(relay *relayState, mode Mode) {
-	if relay == s.branchPoll.relay {
-		s.closeBranchPoll()
-	}
 	if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
 		relay.idleCloseCount = 0
 	}

@@ -9,21 +9,32 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
-func TestRunOfReplacedKeyIsRevoked(t *testing.T) {
+func TestRunOfAStolenKeyHidesNoMessage(t *testing.T) {
 	m := newModel(t, 1, 4)
 	current := m.run
-	m.run = startRun(1000, wire.Position{}, false)
+	m.run = startRun(1000, 0, false)
 	m.subscribe(Config{})
 	m.publishBatches(2, time.Second)
+	forgedHead := m.getHead()
 	m.run, m.batches = current, nil
+	m.publishBatches(2, 2*deadline)
+	hidden := m.latest
+	require.Equal(t, Mode{Start: StartAfter, After: forgedHead}, m.listActions(ActionSetMode)[0].Mode, "the relay must learn of the head")
+	m.run = startRun(1001, hidden.GetHead(), false)
 	m.publishBatches(2, time.Second)
-	m.route.HasNewKeys, m.route.HasNewPublisherKey = true, true
-	m.sendRoute()
-	m.publishBatches(2, time.Second)
-	require.Equal(t, []Action{{Kind: ActionGap, Until: m.batches[0].FirstSequence - 1, IsUncertain: true, IsRewind: true}}, m.listActions(ActionGap))
-	require.Len(t, m.listActions(ActionDeliver), 2+4)
-	require.Zero(t, m.getLostCount())
-	requireVector(t, "run_of_replaced_key_is_revoked", m)
+	m.requireOneGapAround(hidden)
+	require.Len(t, m.listActions(ActionDeliver), 2+2)
+	requireVector(t, "run_of_a_stolen_key_hides_no_message", m)
+}
+
+func TestFutureGenerationIsRefused(t *testing.T) {
+	m := newModel(t, 1, 4)
+	m.subscribe(Config{})
+	m.run = startRun(int(wire.GetMaxGeneration(m.now.Add(time.Minute))-wire.MinGeneration), 0, false)
+	m.publishBatches(1, time.Second)
+	require.Empty(t, m.listActions(ActionDeliver, ActionGap))
+	require.Equal(t, FaultDisconnected, m.listActions(ActionFault)[0].Fault)
+	requireVector(t, "future_generation_is_refused", m)
 }
 
 func TestReplacedKeyNeedsABackup(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
-// announceMinorityRun sends the first heartbeat of a run without a majority, and returns the run.
-func (m *model) announceMinorityRun(index int, id wire.RunID) *run {
+// announceProvisionalRun sends the first heartbeat of a run without the ledger, and returns the run.
+func (m *model) announceProvisionalRun(index int, id wire.RunID) *run {
 	m.run = startRun(index, m.run.next.Previous, true)
-	m.run.next.RunID = id.GetMinorityID()
+	m.run.next.RunID, m.run.next.IsProvisional = id, true
 	m.signFrame(wire.TypeHeartbeat, 0)
 	m.advance(time.Second)
 	return m.run
@@ -21,18 +21,20 @@ func (m *model) announceMinorityRun(index int, id wire.RunID) *run {
 
 func TestRepeatedGapScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
-		"minority_runs_of_one_generation_share_a_gap": func(t *testing.T, m *model) {
-			m.subscribeInFirstRun()
-			m.announceMinorityRun(2, 2)
-			m.announceMinorityRun(2, 3)
+		"provisional_runs_of_one_generation_share_a_gap": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			m.announceProvisionalRun(2, 2)
+			m.announceProvisionalRun(2, 3)
 			m.publishBatches(2, time.Second)
 			require.Len(t, m.listActions(ActionDeliver), 2)
 			require.Len(t, m.listActions(ActionGap), 1)
 		},
-		"lower_minority_run_repeats_no_gap": func(t *testing.T, m *model) {
-			m.subscribeInFirstRun()
-			lower := m.announceMinorityRun(2, 2)
-			m.announceMinorityRun(3, 3)
+		"lower_provisional_run_repeats_no_gap": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			lower := m.announceProvisionalRun(2, 2)
+			m.announceProvisionalRun(3, 3)
 			m.run = lower
 			m.publishBatches(2, time.Second)
 			require.Len(t, m.listActions(ActionDeliver), 2)
@@ -56,9 +58,8 @@ func TestOnlyACoveredPossibleGapIsOmitted(t *testing.T) {
 		{newPossibleGap(10, 30), true},
 		{newPossibleGap(0, 15), false},
 		{Action{Kind: ActionGap, After: 10, Until: 20}, true},
-		{Action{Kind: ActionGap, Until: 5, IsUncertain: true, IsRewind: true}, true},
+		{newPossibleGap(40, 50), true},
 		{newPossibleGap(10, 20), true},
-		{newPossibleGap(5, 10), true},
 		{Action{Kind: ActionDeliver}, true},
 		{newPossibleGap(10, 20), true},
 	} {

@@ -128,7 +128,7 @@ func TestGapIsReportedInTimeBesideManyFrozenRelays(t *testing.T) {
 				m.publishBatches(3, time.Second)
 				m.discardHistory()
 				m.setBehaviors(m.relays[firstIndex:][:frozenCount], behavior{isFrozen: true})
-				m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead().Sequence}})
+				m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead()}})
 				m.advance(3 * time.Second) // The start may need a search too.
 				m.publishBatches(65, 200*time.Millisecond)
 				require.Equal(t, 6, m.requireDelivery())

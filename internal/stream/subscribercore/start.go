@@ -21,21 +21,12 @@ type startState struct {
 	fixedAt    time.Time
 	// hasVerifiedFrame means that a live feed has had a valid frame before the start.
 	hasVerifiedFrame bool
-	// owedSince is the publish time from which every message is delivered or reported. It is at most fixedAt.
-	owedSince time.Time
-	// isResumeDated means that owedSince covers the batch of the message Mode.After.
-	isResumeDated bool
-	// precedesKeyChange means that the replaced publisher key was the current one after owedSince.
-	precedesKeyChange bool
-	// unreportedUntil ends the runs before the start, until a gap has covered them. A publisher of such a run may still
-	// get messages confirmed, if the stream moves during a partition.
-	unreportedUntil protocol.Sequence
 }
 
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	switch link := relay.link; {
 	case event.Kind == LinkAck && s.config.Mode.Start == StartAfter:
-		s.fixStart(wire.Position{Sequence: s.config.Mode.After}, wire.Header{})
+		s.fixStart(s.config.Mode.After, wire.Header{})
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
 	case event.Kind == LinkFrame:
@@ -130,7 +121,7 @@ func (s *Subscription) requestMajorityProofs() (isPending bool) {
 		}
 	}
 	for _, relay := range s.relays {
-		if missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.end.hasAnswered {
+		if missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.hasAnswered {
 			continue
 		}
 		if isPending = true; relay.link == nil && relay != s.relays[0] && !s.isClosed() {
@@ -147,14 +138,14 @@ func (s *Subscription) requestMajorityProofs() (isPending bool) {
 func (s *Subscription) startAtLatest() {
 	ack := s.start.best
 	head := ack.Header.GetHead()
-	if head.Sequence > 0 {
-		if ack.After >= head.Sequence {
-			s.order.optional = head.Sequence
+	if head > 0 {
+		if ack.After >= head {
+			s.order.optional = head
 		}
 		if s.order.optional != 0 || s.relays[0].hasNoProof { // The primary's feed may never have the message.
-			s.order.knownHead = max(s.order.knownHead, head.Sequence)
+			s.order.knownHead = max(s.order.knownHead, head)
 		}
-		head.Sequence--
+		head--
 	}
 	s.fixStart(head, ack.Header)
 	s.deliverBatches()
@@ -165,36 +156,14 @@ func (s *Subscription) startAtLatest() {
 	}
 }
 
-// fixStart starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the
-// subscription and are no gap.
-func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
-	s.start.isFixed, s.start.fixedAt, s.start.owedSince = true, s.now, s.now
-	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
-	s.order.recordStart()
-	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
-	if proof.RunID != 0 && (head.Sequence > 0 || proof.IsPreviousUncertain) {
-		s.start.unreportedUntil = max(head.Sequence, proof.FirstSequence-1)
+// fixStart starts above head, which proof shows. The earlier runs precede the subscription, unless one of them may still publish.
+func (s *Subscription) fixStart(head protocol.Sequence, proof wire.Header) {
+	s.start.isFixed, s.start.fixedAt = true, s.now
+	s.order.head, s.order.knownHead, s.order.runStart = head, max(s.order.knownHead, head), proof.FirstSequence
+	s.emitAction(Action{Kind: ActionStart, After: head})
+	if generation := proof.GetRun().Generation; proof.IsProvisional {
+		s.reportProvisionalRun(0, generation)
+	} else if proof.IsOverlapping {
+		s.reportPossibleGap(0, generation.GetFirstSequence()-1)
 	}
-	if s.order.runStart = proof.FirstSequence; proof.RunID.IsMinority() {
-		s.reportMinorityRun(proof.GetRun())
-	} else if proof.IsClaim() {
-		s.order.runStart--
-	}
-}
-
-// rewindToRun forgets a revoked run, and dials every relay again from below the run that has revoked it.
-func (s *Subscription) rewindToRun(run wire.Run) {
-	head, first, runChanges := s.order.head, run.Generation.GetFirstSequence(), s.order.branches.runChanges
-	s.order, s.start.best, s.loss.pending, s.loss.omittedUntil = orderState{}, LinkEvent{}, nil, 0
-	if head.Sequence >= first {
-		head = wire.Position{Sequence: first - 1}
-		s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, first
-		s.start.unreportedUntil = 0
-		s.emitAction(Action{Kind: ActionGap, Until: head.Sequence, IsUncertain: true, IsRewind: true})
-	} else {
-		s.order.branches.runChanges = runChanges
-	}
-	s.order.head, s.order.knownHead = head, head.Sequence
-	s.route.HasNewKeys = true
-	s.setRoute(s.route)
 }

@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 )
 
 // hideBatches publishes two batches of source that reach none of the model's relays, and returns the last.
@@ -23,7 +21,7 @@ func (m *model) requireOneGapAround(hidden wire.Header) {
 	require.Len(m.t, gaps, 1)
 	require.True(m.t, gaps[0].IsUncertain)
 	require.Less(m.t, gaps[0].After, hidden.FirstSequence)
-	require.GreaterOrEqual(m.t, gaps[0].Until, hidden.GetHead().Sequence)
+	require.GreaterOrEqual(m.t, gaps[0].Until, hidden.GetHead())
 }
 
 func (m *model) restartEmptyRun() {
@@ -37,7 +35,7 @@ func (m *model) restartEmptyRun() {
 func (m *model) startSuccessorOfEmptyRun() {
 	empty := m.run.next
 	m.run, m.isPublishing = startRun(int(empty.RunID)+1, empty.Previous, true), true
-	m.run.next.Previous.RunID = m.run.next.GetRun().EncodeUncertaintyEnd(empty.GetRun().Generation)
+	m.run.next.UncertainBefore = empty.UncertainBefore
 	m.publishBatches(2, time.Second)
 }
 
@@ -85,12 +83,13 @@ func TestLatestOnABusyStreamIsNoLossOfThePrimary(t *testing.T) {
 	}
 }
 
-// subscribeAboveHiddenRun subscribes in a standby's run, and returns a later batch of the superseded one. That batch is confirmed
-// under generation 3, which reaches none of the model's relays.
+// subscribeAboveHiddenRun subscribes in a standby's run, and returns a later batch of the superseded one, which reaches none of
+// the model's relays.
 func (m *model) subscribeAboveHiddenRun(config Config) (hidden wire.Header) {
 	m.publishBatches(1, time.Second)
 	superseded := new(*m.run)
 	m.startPublisher(true)
+	m.run.next.IsOverlapping = true
 	m.publishBatches(1, time.Second)
 	m.subscribe(config)
 	return m.hideBatches(superseded)
@@ -167,41 +166,44 @@ func TestStartScenarios(t *testing.T) {
 			m.requireNoGap()
 			deliveries := m.listActions(ActionDeliver)
 			require.Len(t, deliveries, 1)
-			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead().Sequence)
+			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead())
 		},
 		"latest_beside_outdated_relays":            func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 0) },
 		"latest_beside_outdated_and_frozen_relays": func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 1) },
-		"start_in_minority_run": func(_ *testing.T, m *model) {
-			majorityRun := new(*m.run)
-			m.run = startRun(2, wire.Position{}, true)
-			m.run.next.RunID = m.run.next.RunID.GetMinorityID()
+		"start_in_provisional_run": func(_ *testing.T, m *model) {
+			registeredRun := new(*m.run)
+			m.run = startRun(2, 0, true)
+			m.run.next.IsProvisional = true
 			m.publishBatches(2, time.Second)
 			m.subscribe(Config{})
-			hidden := m.hideBatches(majorityRun)
+			hidden := m.hideBatches(registeredRun)
 			m.publishBatches(2, time.Second)
 			require.Len(m.t, m.listActions(ActionDeliver), 2)
 			m.requireOneGapAround(hidden)
 		},
-		"superseded_run_continues_above_the_first": func(_ *testing.T, m *model) {
-			m.publishBatches(1, time.Second)
-			superseded := new(*m.run)
-			m.startPublisher(true)
-			m.publishBatches(1, time.Second)
-			m.subscribe(Config{})
-			hidden := m.hideBatches(superseded)
-			m.run = startRun(3, superseded.next.Previous, true)
-			m.publishBatches(2, time.Second)
-			m.requireOneGapAround(hidden)
-		},
-		"only_the_first_possible_gap_covers_earlier_runs": func(t *testing.T, m *model) {
+		"start_in_an_overlapping_run": func(t *testing.T, m *model) {
 			hidden := m.subscribeAboveHiddenRun(Config{})
-			m.run = startRun(4, m.latest.GetHead(), true)
 			m.publishBatches(1, time.Second)
 			m.requireOneGapAround(hidden)
 			head := m.getHead()
 			m.startPublisher(true)
 			m.advance(time.Second)
 			require.Equal(t, head, m.listActions(ActionGap)[1].After)
+		},
+		"latest_in_an_overlapping_run": func(_ *testing.T, m *model) {
+			m.requireOneGapAround(m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}}))
+		},
+		"resume_in_an_overlapping_run_is_no_gap": func(t *testing.T, m *model) {
+			m.run.next.IsOverlapping = true
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead()}})
+			m.publishBatches(1, time.Second)
+			m.requireNoGap()
+		},
+		"idle_subscription_dials_only_its_primary": func(t *testing.T, m *model) {
+			m.subscribe(Config{})
+			m.advance(3 * epochLength)
+			require.Len(t, m.listActions(ActionDial), 1)
 		},
 		"gap_begins_at_the_head_after_a_resumed_start": func(_ *testing.T, m *model) {
 			m.publishBatches(1, time.Second)
@@ -213,44 +215,15 @@ func TestStartScenarios(t *testing.T) {
 			m.subscribe(Config{})
 			m.requireGapFromHeadAfterCrash()
 		},
-		"lost_run_start_reports_earlier_runs": func(t *testing.T, m *model) {
-			m.subscribeAboveHiddenRun(Config{})
-			head := m.getHead()
-			m.run = startRun(4, m.latest.GetHead(), true)
-			lost := m.hideBatches(m.run).GetHead().Sequence
-			m.publishBatches(1, 3*deadline)
-			require.Equal(t, []Action{{Kind: ActionGap, Until: head, IsUncertain: true}, {Kind: ActionGap, After: head, Until: lost}}, m.listActions(ActionGap))
-		},
-		"unproven_end_covers_earlier_runs": func(_ *testing.T, m *model) {
-			hidden := m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}})
-			m.step(Event{Kind: EventStreamClosed})
-			m.advance(2 * drainTimeout)
-			m.requireOneGapAround(hidden)
-		},
-		"minority_run_shares_its_generation": func(_ *testing.T, m *model) {
+		"provisional_run_shares_its_generation": func(_ *testing.T, m *model) {
 			m.publishBatches(1, time.Second)
 			m.subscribe(Config{})
 			m.run = startRun(2, m.latest.GetHead(), true)
 			hidden := m.hideBatches(new(*m.run))
-			m.run.next.RunID = m.run.next.RunID.GetMinorityID()
+			m.run.next.IsProvisional = true
 			m.signFrame(wire.TypeHeartbeat, 0)
 			m.publishBatches(3, time.Second)
 			require.Len(m.t, m.listActions(ActionDeliver), 3)
-			m.requireOneGapAround(hidden)
-		},
-		"start_at_claim": func(t *testing.T, m *model) {
-			m.publishBatches(1, time.Second)
-			superseded := new(*m.run)
-			m.startPublisher(true)
-			run := wiretest.Stream{Key: identity.GenerateKey()}.StartRun(m.latest.GetRun(), m.latest.Previous, true)
-			run.SetRelayCount(5)
-			claim, err := run.SignClaim(m.now).DecodeHeader()
-			require.NoError(t, err)
-			m.latest = claim
-			m.subscribe(Config{})
-			hidden := m.hideBatches(superseded)
-			m.publishBatches(2, time.Second)
-			m.requireDelivery()
 			m.requireOneGapAround(hidden)
 		},
 		"latest_before_a_crash_is_no_gap": func(t *testing.T, m *model) {

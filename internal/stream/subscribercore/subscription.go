@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 // maxReusedLength keeps the arrays that a backlog has grown from staying allocated.
@@ -39,9 +40,6 @@ type Subscription struct {
 	loss      lossState
 	end       endState
 
-	branchPoll branchPoll
-	heldOutput heldOutput
-
 	now, wakeAt time.Time
 	// heardAt is the arrival of the last frame on any link, and repairedAt that of the last repaired batch.
 	heardAt, repairedAt time.Time
@@ -61,7 +59,7 @@ func (s *Subscription) GetWakeTime() time.Time { return s.wakeAt }
 func (s *Subscription) GetCounters() Counters { return s.counters }
 
 // GetHead returns the last message that was delivered or reported lost.
-func (s *Subscription) GetHead() protocol.Sequence { return s.order.head.Sequence }
+func (s *Subscription) GetHead() protocol.Sequence { return s.order.head }
 
 // Step handles one event at the monotonic time now. The actions are valid until the next call. The Subscription keeps
 // the Frame of a batch.
@@ -82,12 +80,11 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 		if !s.admitLinkEvent(cmp.Or(relay, departed), &event.Link) {
 			break
 		}
-		if event.Link.Header.Revokes(s.order.latest) {
-			s.rewindToRun(event.Link.Header.GetRun())
-		} else if relay != nil && relay.link != nil {
+		if event.Link.Header.GetRun().Generation > wire.GetMaxGeneration(now.Add(s.route.ClockOffset)) {
+			event.Link = LinkEvent{Kind: LinkClosed} // No later run could number above it. This host's clock may be the cause.
+		}
+		if relay != nil && relay.link != nil {
 			s.handleLinkEvent(relay, event.Link)
-		} else if relay != nil && relay == s.branchPoll.relay {
-			s.handleBranchPollEvent(&event.Link)
 		} else if departed != nil {
 			s.handleDepartedEvent(departed, event.Link)
 		}
@@ -118,7 +115,6 @@ func (s *Subscription) reconcile() {
 		} else {
 			s.maintainFeeds()
 			s.closeExcessBackups()
-			s.maintainBranchPoll()
 		}
 		s.maintainRepairs()
 		s.closeIdleBackups()
@@ -130,8 +126,6 @@ func (s *Subscription) reconcile() {
 			s.wakeAt = GetEarliest(s.wakeAt, relay.link.GetWakeTime())
 		}
 	}
-	s.checkBranches()
-	s.maintainHeldOutput()
 	s.maintainDrain()
 }
 
@@ -145,15 +139,6 @@ func (s *Subscription) pollDeadline(dueAt time.Time) bool {
 }
 
 func (s *Subscription) emitAction(action Action) {
-	if s.config.Mode.Start == StartAfter && (action.Kind == ActionDial || action.Kind == ActionSetMode) {
-		action.Mode.ResumedSequence = s.config.Mode.After
-	}
-	if !s.holdAction(&action) {
-		s.appendAction(action)
-	}
-}
-
-func (s *Subscription) appendAction(action Action) {
 	if s.reportedGap.admitAction(&action) {
 		s.actions = append(s.actions, action)
 	}
@@ -188,11 +173,13 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 		s.loss.currentAt = time.Time{}
 	}
 	isFirstCopy := s.acceptEvent(relay, event)
-	s.acceptBranches(relay, &event)
 	s.recordRepairProgress(relay, event, isFirstCopy)
 	s.promoteResumedBackup(relay)
 	if isPrimary {
 		s.updatePrimaryHealth(relay.link, isFirstCopy && event.Kind == LinkFrame)
+	}
+	if event.Kind == LinkFrame {
+		s.requestHigherRun(relay, event.Header)
 	}
 	if observation.Fault != FaultDisconnected {
 		return
@@ -205,7 +192,7 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 }
 
 func (s *Subscription) resumeReading() {
-	s.isPaused, s.branchPoll.expiresAt = false, s.now.Add(branchPollTimeout)
+	s.isPaused = false
 	s.extendDrain()
 	for _, relay := range slices.Concat(s.relays, s.departed) {
 		if relay.link != nil {
@@ -220,7 +207,6 @@ func (s *Subscription) endSubscription() {
 		s.closeLink(relay)
 	}
 	s.closeDepartedLinks()
-	s.closeBranchPoll()
 	s.emitClaim()
 	s.emitAction(Action{Kind: ActionEnd})
 	s.hasEnded, s.wakeAt, s.order.buffer = true, time.Time{}, nil

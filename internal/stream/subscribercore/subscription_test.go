@@ -64,7 +64,7 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.advance(time.Minute)
 		m.publishBatches(2, time.Second)
 		require.Zero(t, m.requireDelivery())
-		require.Equal(t, []Action{{Kind: ActionGap, Until: m.batches[2].FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
+		require.Equal(t, []Action{{Kind: ActionGap, After: m.batches[1].GetHead(), Until: m.batches[2].FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
 		require.Zero(t, m.getLostCount())
 	},
 	"earlier_crash_is_no_gap": func(_ *testing.T, m *model) {
@@ -77,7 +77,7 @@ var scenarios = map[string]func(*testing.T, *model){
 	"resume_across_forgotten_run": func(t *testing.T, m *model) {
 		m.publishBatches(3, time.Second)
 		m.discardHistory()
-		m.run.next.Previous = wire.Position{}
+		m.run.next.Previous = 0
 		m.startPublisher(true)
 		m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].FirstSequence}})
 		m.publishBatches(1, time.Second)
@@ -249,7 +249,7 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.publishBatches(3, time.Second)
 		m.discardHistory()
 		m.relays[2].setBehavior(behavior{isFrozen: true})
-		m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead().Sequence}})
+		m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead()}})
 		require.Equal(t, StatusRepairing, m.core.GetStatus())
 		m.publishBatches(4, 4*time.Second)
 		require.Equal(t, 6, m.requireDelivery())
@@ -269,7 +269,7 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.publishBatches(10, time.Second)
 		m.advance(2 * deadline)
 		m.relays[0].setBehavior(behavior{dropRate: 0.5, declaresGaps: true})
-		m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead().Sequence}})
+		m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead()}})
 		m.advance(time.Minute)
 		m.requireNoGap()
 		require.Positive(t, m.core.GetCounters().RepairedMessages)

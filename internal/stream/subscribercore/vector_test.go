@@ -76,7 +76,7 @@ func encodeValue(value any) any {
 		return max(typed.UnixMicro(), 0)
 	case time.Duration:
 		return typed.Microseconds()
-	case protocol.Sequence, wire.RunID, payloadkey.ID:
+	case protocol.Sequence, wire.Generation, wire.RunID, payloadkey.ID:
 		return strconv.FormatUint(reflect.ValueOf(value).Uint(), 10)
 	case wire.Frame:
 		return len(typed)

@@ -21,7 +21,7 @@ delivered, and a line that the unreachable relay never had.
 [a run without a majority](minority-standby-silent-loss.md). The other precedes an uncertain first run. The relays of an earlier
 release have no record that a stream has had no publisher, so both upgrade scenarios have that gap. It is a violation elsewhere.
 
-**Limit.** A relay that is down at the restart still excuses the gap; see [clean-restart-gap](../clean-restart-gap.md).
+**Limit.** A relay that is down at the restart still excuses the gap; see [clean-restart-gap](clean-restart-gap.md).
 
 **Independent check.** Both clauses hold. The permitted first-run gap follows from [first-run-silent-loss](first-run-silent-loss.md), but a planted
 one passed for a subscriber that came long after that run began. It now needs a subscription from at most 5 s after the run's first delivery.

@@ -5,7 +5,7 @@ Status: fixed
 **Found by** CI. `TestShortRunKeepsEveryPromise` failed once in about fifteen runs: all three subscribers of a closed stream had every message, and a possible gap at the end.
 `stream close` had waited 10 s through faults of the ledger. CI keeps no history. Reading showed one fault of the product and three of the check, each of which can cause it.
 One of 56 later runs had the same times and gaps: the first round after the outage replaced three of the five relays, and the closure followed within 0.3 s. The check had seen that move, and permitted the
-gap. So the failure was most likely the first fault of the check below, and the gap itself is [another bug](../relay-count-change-gives-needless-gap.md).
+gap. So the failure was most likely the first fault of the check below, and the gap itself is [another bug](relay-count-change-gives-needless-gap.md).
 
 **Promise.** A closure reports no gap if a majority of the last relays can prove the end.
 

@@ -22,6 +22,6 @@ Setting `head_uncertain` until the relay has seen the last route was rejected on
 **Cost.** A closure after such a fall gives a possible gap even if nothing was lost, as it already did when the relays saw the fall. A relay of the second release states no count.
 
 **Not covered** (read). Relays that miss both a rise and the later fall of the count. That run was confirmed on a route that they never knew, as in
-[lasting-partition-hides-second-run](../lasting-partition-hides-second-run.md).
+[lasting-partition-hides-second-run](lasting-partition-hides-second-run.md).
 
 **Test.** The scenarios `closed_stream_whose_relays_missed_a_lower_count` and `closed_stream_whose_majorities_still_intersect`, in both subscribers.

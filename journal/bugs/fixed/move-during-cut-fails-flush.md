@@ -22,7 +22,7 @@ another run's batch that fills a gap later.
 
 **Cost.** Two to ten bytes in each `StreamAck`, and 16 bytes for each of a stream's last 16 generations at a relay. With a majority of relays of the second
 release the flush still fails. So it does after a real standby, and then every later one does, as documented. Subscribers still report the possible gap of
-[replaced-majority-gives-gap](../replaced-majority-gives-gap.md).
+[replaced-majority-gives-gap](replaced-majority-gives-gap.md).
 
 **Test.** `TestMoveDuringAPartitionFailsAFlushOnlyAfterATakeover` in internal/publishercore, internal/relay/streamlog/fork_test.go, and
 `TestAckStatesTheEndOfAFork` in internal/relay. The three tests `TestRelayThatLearnsOf*FromAPeer*` now copy real frames, with and without the field.

@@ -25,6 +25,6 @@ A route version in the frame would need more bits, and a relay that has skipped 
 **Cost.** No bytes. With a publisher of the second release, a closure after a large fall of the count gives a possible gap.
 
 **Not covered** (read). A standby whose own route is outdated, and relays that miss both a rise and the later fall of the count. Each run was confirmed on a route that the
-answering relays did not expect, as in [lasting-partition-hides-second-run](../lasting-partition-hides-second-run.md). The opposite fault is [relay-count-change-gives-needless-gap](../relay-count-change-gives-needless-gap.md).
+answering relays did not expect, as in [lasting-partition-hides-second-run](lasting-partition-hides-second-run.md). The opposite fault is [relay-count-change-gives-needless-gap](relay-count-change-gives-needless-gap.md).
 
 **Test.** `TestMaxRelayCountFallsOnlyToThePublishersCount` and `TestStatementsHaveTheLargestRouteThatMayStillConfirm`. The finder's script on real processes now gets the possible gap.

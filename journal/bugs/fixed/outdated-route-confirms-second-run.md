@@ -29,7 +29,7 @@ the new route what the old one had confirmed.
 **Fix.** Whatever a relay has acknowledged is shown to the current route. After a change of the relays, [each of them](stopped-relay-hides-second-run.md)
 exchanges the signed last frames of its runs with every current relay, until all have answered, also across a restart.
 They follow the highest run, and pass the other frames to their subscribers. Both subscribers report a frame whose head they passed without a delivery
-or a gap, and repair up to one that is ahead. No publisher takes part. [Before the exchange](../lasting-partition-hides-second-run.md) nobody can report the loss.
+or a gap, and repair up to one that is ahead. No publisher takes part. [Before the exchange](lasting-partition-hides-second-run.md) nobody can report the loss.
 
 **Cost.** After a move each relay dials every other, at most eight a second, and one that has left makes a ledger query. It retries one that is down or of the
 second release every 47 s with the default epoch. A later run of the old side now supersedes the standby even if all its relays have left. A subscriber can get a possible gap for

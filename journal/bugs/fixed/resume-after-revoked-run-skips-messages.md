@@ -17,6 +17,6 @@ confirms, and no gap. A possible gap comes only with the next run or the closure
 The deadline keeps the last frame of a publisher that was just superseded from counting. A publisher that stops before that frame leaves the gap to the next run or the closure, as before.
 
 **Cost.** A resume at a relay that still follows a superseded and running publisher can report a possible gap. The messages themselves
-[still do not arrive](../resume-after-revoked-run-delivers-nothing.md).
+[still do not arrive](resume-after-revoked-run-delivers-nothing.md).
 
 **Test.** The scenario `resume_after_a_revoked_run`, in both subscribers. The finder's script on real processes now gets the gap.

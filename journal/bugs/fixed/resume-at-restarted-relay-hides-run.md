@@ -11,7 +11,7 @@ after which it resumes.
 Five consumers resume with `--after` a message that precedes the hidden one, and read until the stream is closed. Four report the gap. The one whose primary has restarted
 reports none, and exits with 4. That happened in two of two runs; without the restart all five reported it. The second release has no proofs, so by reading none reports it there.
 
-The [argument of impossibility](../lasting-partition-hides-second-run.md) does not cover this: four reachable relays retain the resumed message, and none lies.
+The [argument of impossibility](lasting-partition-hides-second-run.md) does not cover this: four reachable relays retain the resumed message, and none lies.
 
 **Cause.** Only `SubscribeAck.after_proof`, or a later batch, dates the start (`backdateStart`, internal/subscribercore/branch.go, and its port). A primary
 without that message sends no proof, and a repair asks for none. `recordBranch` then discards the branch as older than the subscription.
@@ -27,7 +27,7 @@ A consumer that exits before it, and resumes after a later message, never gets t
 Polling was the first fix, and was incomplete: a closure ends the polls, and a live backup is never polled.
 
 **Cost.** One more field in `SetMode`. Up to one handshake with each backup for a resume whose primary lacks the message. A frozen backup delays the
-next poll by its timeout, and [deliveries wait meanwhile](../lasting-partition-hides-second-run.md) if a branch may be owed.
+next poll by its timeout, and [deliveries wait meanwhile](lasting-partition-hides-second-run.md) if a branch may be owed.
 
 **Test.** The scenarios `branch_after_a_message_that_only_a_backup_retains`, `resume_is_dated_at_the_closure`, `resume_is_dated_by_a_live_backup` and
 `resume_without_a_date_polls_each_backup_once`, in both subscribers. The script on real processes passed with and without the restart.

@@ -17,7 +17,7 @@ message only in a resumed subscription. If A was busy, its last batch used to be
 The first fix missed an idle D: the consumer then received C within the reported range. Any frame that continues a run below the resumed one now gives the gap.
 
 **Rejected option.** Beginning its first possible gap at 0 was tried. It needs no branch, but gives every resumed consumer that range after a plain crash, which two tests forbid.
-It would also cover [a lost first batch of the continuing run](../lasting-partition-hides-second-run.md).
+It would also cover [a lost first batch of the continuing run](lasting-partition-hides-second-run.md).
 
 **Cost.** A second gap for a resumed subscription that has skipped a run which only a minority of the relays had.
 

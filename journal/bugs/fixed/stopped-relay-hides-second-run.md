@@ -5,7 +5,7 @@ Status: fixed
 **Found by** an independent test of the delivery.
 
 **Promise.** A confirmed message is delivered or reported as a gap. If a stream moves during a partition and each side confirms a run, the gap follows the
-partition (docs/subscriber.md), "once an honest relay of the old majority reaches the new route" ([lasting-partition-hides-second-run](../lasting-partition-hides-second-run.md)).
+partition (docs/subscriber.md), "once an honest relay of the old majority reaches the new route" ([lasting-partition-hides-second-run](lasting-partition-hides-second-run.md)).
 
 **Symptom.** A publisher and three of five relays are cut off. The ledger substitutes one of the three, a standby takes over, and a subscriber starts. The first
 publisher then gets a line confirmed. The substituted relay stops, and the partition heals. The other two never stop, follow the new route, and store the branch in

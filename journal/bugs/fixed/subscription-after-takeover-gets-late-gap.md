@@ -14,7 +14,7 @@ branch, and announced it at the next move or restart. A subscriber judges a bran
 **Fix.** The order of events replaces the date. After its first batch the standby tells each relay that had acknowledged the claim before the run started
 (`Attach.acknowledged_claim_stream_ids`). That relay treats its frames of the run that the standby continues as ancestors: they were published before any frame at
 which a subscription starts without a gap. For a subscriber on another route, the standby's later messages are the branch. A relay also keeps no branch below the
-message that the new run names. One that [missed the claim](../missed-takeover-gives-late-gap.md) keeps its branch.
+message that the new run names. One that [missed the claim](missed-takeover-gives-late-gap.md) keeps its branch.
 
 **Rejected on paper.** A margin on the date hides a confirmed message within it. Comparing the publishers' routes assumes that no relay acknowledges both runs.
 

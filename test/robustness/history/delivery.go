@@ -1,7 +1,6 @@
 package history
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -124,64 +123,6 @@ func checkLedgerOutages(h *History, report reportFunc) {
 			report("no new subscriber received a message during the ledger outage %+v", outage)
 		}
 	}
-}
-
-// checkGaps relies on the workload: every relay is honest and every subscriber keeps up. So the only permitted gap is
-// an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end, or
-// at the end of a closed stream that nobody could prove.
-func checkGaps(h *History, report reportFunc) {
-	canProveEnd, replacements := map[*PublisherRun]bool{}, map[string][]relayReplacement{}
-	for _, run := range h.PublisherRuns {
-		canProveEnd[run] = h.canProveEnd(run)
-		if run.Run == 0 {
-			replacements[run.Stream] = h.listReplacements(run.Stream)
-		}
-	}
-	for index, subscription := range h.Subscriptions {
-		withinRun := &replacementGaps{history: h, subscription: subscription, unused: replacements[subscription.Stream]}
-		for gapIndex, gap := range subscription.Gaps {
-			if slices.ContainsFunc(subscription.Gaps[:gapIndex], func(earlier Gap) bool { earlier.At = gap.At; return earlier == gap }) {
-				report("subscription %d of %s got the gap %+v twice between two deliveries", index, subscription.Stream, gap)
-				continue
-			}
-			previous, nextRun := subscription.ResumedAfter, math.MaxInt
-			if gap.DeliveryCount > 0 {
-				previous = &subscription.Deliveries[gap.DeliveryCount-1]
-			}
-			// A message that an uncertain gap covers may still arrive, so the gap's range decides which runs it spans.
-			if next := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Sequence > gap.Through }); next >= 0 {
-				nextRun = subscription.Deliveries[next].Run
-			}
-			isPermitted, wasFlushed := false, true
-			for _, run := range h.PublisherRuns {
-				if run.Stream != subscription.Stream {
-					continue
-				}
-				isCrossed := run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
-				// The relays of an earlier release kept no record that a stream has had no publisher.
-				awaitedFirstRun := run.Run == 0 && gap.After == 0 && subscription.SubscribedAt <= h.getHandoverPeriod(run).End+redialTime
-				isUnproven := run.Run > 0 && (!wasFlushed || !canProveEnd[run]) || awaitedFirstRun && h.IsUpgraded
-				resumesInRun := gap.DeliveryCount == 0 && previous != nil && previous.Run == run.Run
-				isPermitted = isPermitted || isCrossed && isUnproven || resumesInRun && h.mayLackMajority(run, subscription.SubscribedAt)
-				wasFlushed = run.Flushed
-			}
-			if (!gap.IsUncertain || !isPermitted && !withinRun.explainGap(gap, previous)) && !h.isUnprovableEnd(subscription.Stream, gap) {
-				report("subscription %d of %s got the gap %+v after %+v", index, subscription.Stream, gap, previous)
-			}
-		}
-	}
-}
-
-// CountGaplessRestarts returns the number of publisher restarts at which checkGaps permits no gap.
-func (h *History) CountGaplessRestarts() (count int) {
-	wasFlushed := map[string]bool{}
-	for _, run := range h.PublisherRuns {
-		if h.canProveEnd(run) && wasFlushed[run.Stream] {
-			count++
-		}
-		wasFlushed[run.Stream] = run.Flushed
-	}
-	return count
 }
 
 func (h *History) findStream(name string) StreamTerms {

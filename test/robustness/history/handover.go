@@ -47,40 +47,6 @@ func (h *History) splitRouteRelays(stream string, period Interval) (constantIDs,
 	return constantIDs, changedIDs
 }
 
-// canProveEnd reports whether every relay could tell run's publisher how the previous run ended. One that cannot may be
-// the only honest one of a majority that confirmed another run. A pause or a partition makes a relay forget nothing, so
-// it counts only while the new process runs. A relay that joins can answer, but one that has left cannot.
-func (h *History) canProveEnd(run *PublisherRun) bool {
-	period := h.getHandoverPeriod(run)
-	var ids []uint32
-	for _, route := range h.Routes {
-		if route.Stream != run.Stream || !route.overlaps(period) {
-			continue
-		}
-		if slices.ContainsFunc(ids, func(id uint32) bool { return !slices.Contains(route.RelayIDs, id) }) {
-			return false
-		}
-		ids = route.RelayIDs
-	}
-	return !slices.ContainsFunc(ids, func(id uint32) bool {
-		return slices.ContainsFunc(h.listOutages(id), func(outage RelayOutage) bool {
-			return outage.overlaps(period) && (outage.isKill() || outage.End >= run.Handover.End)
-		})
-	})
-}
-
-// mayLackMajority reports whether at least half of the stream's relays were down from run's start until shortly before at.
-// They may then follow an earlier run, whose messages a subscription that begins in this one would miss.
-func (h *History) mayLackMajority(run *PublisherRun, at time.Duration) bool {
-	period := h.getHandoverPeriod(run)
-	ids, _ := h.splitRouteRelays(run.Stream, period)
-	relayCount := len(ids)
-	reachableIDs := slices.DeleteFunc(ids, func(id uint32) bool {
-		return slices.ContainsFunc(h.listOutages(id), func(outage RelayOutage) bool { return outage.overlaps(period) && at <= outage.End+redialTime })
-	})
-	return relayCount > 0 && 2*len(reachableIDs) <= relayCount
-}
-
 // mayBeUnreachable reports whether every copy of a killed publisher's line may have been on a relay that was down when
 // the next run started.
 func (h *History) mayBeUnreachable(run *PublisherRun, line int) bool {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -96,9 +97,8 @@ func loseOnlyCopy(h *History) {
 	h.PublisherRuns[0].ReplacedAt, h.PublisherRuns[1].Handover, h.Cuts = 0, newInterval(2, 2), []Cut{{RelayID: 3, Stream: "s"}}
 }
 
-func restartAfterOutage(h *History, outage RelayOutage) {
-	outage.RelayID = 1
-	h.PublisherRuns[0].Flushed, h.RelayOutages[0] = true, outage
+func restartInLedgerFault(h *History) {
+	h.PublisherRuns[0].Flushed, h.Faults = true, []Fault{{Interval: newInterval(0, 1), Kind: "ledger pause"}}
 }
 
 func openAbsenceCase(h *History) {
@@ -131,18 +131,9 @@ var version2Changes = []struct {
 	{"gaps", "certain gap", nil, func(h *History) { h.Subscriptions[0].Gaps[0].IsUncertain = false }},
 	{"gaps", "gap within a run", nil, func(h *History) { h.Subscriptions[0].Gaps[0] = Gap{4, 1, 1, 1, true} }},
 	{"gaps", "gap in the last run", nil, func(h *History) { h.Subscriptions[0].Gaps[0] = Gap{time.Minute, 4, 51, 52, true} }},
-	{
-		"gaps", "gap after a clean restart with intact relays",
-		func(h *History) { h.PublisherRuns[0].Flushed, h.Routes[0].RelayIDs[1] = true, h.DeadRelayID },
-		func(h *History) { h.Routes[0].RelayIDs[1] = 3 },
-	},
-	{
-		"gaps", "gap after a clean restart long after a change of the route",
-		func(h *History) {
-			h.PublisherRuns[0].Flushed, h.Routes = true, append(h.Routes, &Route{newInterval(-9, -4), "s", []uint32{1, 4}})
-		},
-		func(h *History) { h.Routes[1].End = -redialTime },
-	},
+	{"gaps", "gap after a clean restart during a relay's outage", nil, func(h *History) { h.PublisherRuns[0].Flushed = true }},
+	{"gaps", "gap after a clean restart long after a ledger fault", restartInLedgerFault, func(h *History) { h.Faults[0].Interval = newInterval(-20, -10) }},
+	{"gaps", "gap after a clean restart during an issuer's fault", restartInLedgerFault, func(h *History) { h.Faults[0].Kind = "sponsor daemon kill" }},
 	{"delivery", "replaced publisher's line is lost silently", replacePublisher, func(h *History) { h.Subscriptions[0].Gaps = nil }},
 	{"delivery", "gap covers a line from before the replacement", replacePublisher, func(h *History) { h.PublisherRuns[0].ReplacedAt = time.Hour }},
 	{"delivery", "replaced publisher exits with 0 and loses a line", replacePublisher, func(h *History) { h.PublisherRuns[0].Flushed = true }},
@@ -150,50 +141,42 @@ var version2Changes = []struct {
 	{"delivery", "another relay has the lost line", loseOnlyCopy, func(h *History) { h.Cuts = nil }},
 	{"delivery", "the only relay with the lost line is reachable", loseOnlyCopy, func(h *History) { h.RelayOutages = nil }},
 	{
-		"gaps", "gap on resuming within a run that has a majority",
+		"gaps", "gap on resuming within a registered run",
 		func(h *History) {
-			h.RelayOutages[0].Start = 0
+			restartInLedgerFault(h)
+			h.Subscriptions[0].Gaps = nil
 			h.Subscriptions = append(h.Subscriptions, &Subscription{
 				Stream: "s", SubscribedAt: 8 * time.Second, ResumedAfter: &Delivery{4, 50, 1, 0, 1},
 				Gaps: []Gap{{At: 8 * time.Second, After: 50, Through: 99, IsUncertain: true}},
 			})
 		},
-		func(h *History) { h.Subscriptions[3].SubscribedAt = 11 * time.Second },
+		func(h *History) { h.Faults = nil },
 	},
 	{
-		"gaps", "gap before the first run of a new network",
+		"gaps", "gap at the start of a subscription after a clean restart",
 		func(h *History) {
-			h.IsUpgraded, h.PublisherRuns[0].Flushed, h.RelayOutages = true, true, nil
-			h.Subscriptions[0].Gaps = []Gap{{At: 1, IsUncertain: true}}
+			h.Subscriptions[0].Gaps, h.Subscriptions[1].Gaps = nil, []Gap{{At: 36 * time.Second, Through: 49, IsUncertain: true}}
 		},
-		func(h *History) { h.IsUpgraded = false },
+		func(h *History) { h.PublisherRuns[0].Flushed = true },
 	},
 	{
-		"gaps", "gap before the first run for a later subscriber",
+		"gaps", "two gaps within a run after one restore",
 		func(h *History) {
-			h.IsUpgraded, h.PublisherRuns[0].Flushed, h.RelayOutages = true, true, nil
-			h.Subscriptions[0].Gaps = nil
-			h.Subscriptions[1].SubscribedAt, h.Subscriptions[1].Gaps = redialTime, []Gap{{At: 36 * time.Second, IsUncertain: true}}
+			h.Faults = []Fault{{Interval: newInterval(50, 55), Kind: "ledger restore of an old backup"}}
+			h.Subscriptions[0].Gaps = []Gap{{time.Minute, 4, 51, 52, true}}
 		},
-		func(h *History) { h.Subscriptions[1].SubscribedAt += time.Second },
-	},
-	{
-		"gaps", "gap after a clean restart at which a relay joins",
 		func(h *History) {
-			h.PublisherRuns[0].Flushed, h.RelayOutages[0].Interval = true, newInterval(6, 10)
-			h.Routes = slices.Insert(h.Routes, 0, &Route{newInterval(-9, 0), "s", []uint32{1, 4}})
+			h.Subscriptions[0].Gaps = append(h.Subscriptions[0].Gaps, Gap{time.Minute, 4, 51, 53, true})
 		},
-		func(h *History) { h.Routes[0].RelayIDs = []uint32{1} },
 	},
 	{
-		"gaps", "gap after a clean restart that follows a relay's pause",
-		func(h *History) { restartAfterOutage(h, RelayOutage{IsPaused: true, Interval: newInterval(-2, 1)}) },
-		func(h *History) { h.RelayOutages[0].End = 0 },
-	},
-	{
-		"gaps", "gap after a clean restart that follows a relay's partition",
-		func(h *History) { restartAfterOutage(h, RelayOutage{Interval: newInterval(-2, 0)}) },
-		func(h *History) { h.RelayOutages[0].IsRunning = true },
+		"gaps", "gap at a closure without a fault of the ledger or the issuer",
+		func(h *History) {
+			h.Streams[99] = StreamTerms{Name: "closed", ClosedAt: 50 * time.Second}
+			h.Faults = []Fault{{Interval: newInterval(50, 55), Kind: "sponsor daemon kill"}}
+			h.Subscriptions = []*Subscription{{Stream: "closed", Gaps: []Gap{{At: time.Minute, Through: math.MaxInt64, IsUncertain: true}}}}
+		},
+		func(h *History) { h.Faults[0].Kind = "relay kill" },
 	},
 	{"delivery", "an intact relay delivered the lost line", loseOnlyCopy, func(h *History) {
 		h.Subscriptions[2].Deliveries[0].At, h.Subscriptions[2].Deliveries[0].RelayID = time.Second, 3

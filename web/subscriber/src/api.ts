@@ -51,11 +51,11 @@ export interface Gap {
   after: bigint;
   through: bigint;
   /**
-   * The range may have had no message, as after a publisher's crash. It may also include delivered messages: a subscription's
-   * first such gap begins at 0 if a run may precede its start, unless it resumes after a sequence number.
+   * The range may have had no message, as after a publisher's crash. It may also include delivered messages. It begins at 0
+   * if the subscription starts while a replaced publisher may still be running.
    */
   isUncertain: boolean;
-  /** A replaced publisher key signed the messages received above through, which may be forged. The next sequence number is below theirs. */
+  /** @deprecated Never set: sequence numbers only rise. */
   isRewind?: true;
   /** Set when the messages arrived but could not be decrypted. */
   cause?: Error;

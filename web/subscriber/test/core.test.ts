@@ -26,14 +26,12 @@ function parseLine(line: string) {
 
 /** Restores the fields with a zero value, which a vector omits. */
 function decodeEvent({ kind = 0, relay, link = {}, route = {} }: ReturnType<typeof parseLine>): Event {
-  const decodeHeader = (fields: typeof link) => ({ ...emptyHeader, ...fields, previous: { ...emptyHeader.previous, ...fields?.previous } });
-  const header = decodeHeader(link.header);
-  const branches = link.branches?.map(decodeHeader);
-  const afterBatch = link.afterBatch && decodeHeader(link.afterBatch);
+  const header = { ...emptyHeader, ...link.header };
+  route.lastRun &&= { runId: 0n, hasEnd: false, lastSequence: 0n, uncertainBefore: 0n, ...route.lastRun };
   return {
     kind,
     relay,
-    link: { kind: 0, after: 0n, until: 0n, head: 0n, ...link, header, branches, afterBatch, frame: frameContent.subarray(0, link.frame ?? 0) },
+    link: { kind: 0, after: 0n, until: 0n, head: 0n, ...link, header, frame: frameContent.subarray(0, link.frame ?? 0) },
     route: { relays: [], ...route, launchTimeMs: route.launchTime ?? 0, timing: { declaredRate: 0, clockOffset: 0, ...route.timing } },
   };
 }

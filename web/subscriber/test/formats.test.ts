@@ -16,11 +16,10 @@ import { Verifier } from "../src/wire/verifier.js";
 
 const readVectors = (name: string) => JSON.parse(readFileSync(`../../test/formats/testdata/${name}`, "utf8"));
 const decodeHex = (text: string) => Uint8Array.from(Buffer.from(text, "hex"));
-const decodePosition = (position: { sequence: string; run_id: string }) => ({ sequence: BigInt(position.sequence), runId: BigInt(position.run_id) });
 
-const wire = readVectors("wire-v2.json");
+const wire = readVectors("wire-v3.json");
 const stream = await createStream(decodeHex(wire.network_id), { sponsorId: wire.sponsor_id, streamId: wire.stream_id, name: wire.stream_name });
-const verifier = new Verifier(stream, decodeHex(wire.publisher_key), new Uint8Array());
+const verifier = new Verifier(stream, decodeHex(wire.publisher_key));
 
 test("protocol name and stream scope match", () => {
   assert.deepEqual([protocolName, stream.scope], [wire.protocol, decodeHex(wire.scope)]);
@@ -35,13 +34,15 @@ for (const name of Object.keys(wire.frames)) {
     const isBatch = expected.messages.length > 0;
     assert.deepEqual(header, {
       type: expected.type,
-      isPreviousUncertain: expected.is_previous_uncertain,
+      isOverlapping: expected.is_overlapping,
+      isProvisional: expected.is_provisional,
+      uncertainBefore: BigInt(expected.uncertain_before),
       stream: wire.stream_id,
       runId: BigInt(expected.run_id),
       batchNumber: expected.batch_number,
       firstSequence: BigInt(expected.first_sequence),
       messageCount: expected.messages.length,
-      previous: decodePosition(expected.previous),
+      previous: BigInt(expected.previous),
       publishedAtMicros: Number(expected.published_at_micros),
       keyId: isBatch ? BigInt(wire.key_id) : 0n,
     });
@@ -73,7 +74,7 @@ test("every truncated or altered body is refused", async () => {
 
 test("continuity matches", () => {
   for (const { frame, head, expected } of wire.continuity) {
-    assert.equal(classifyHeader(decodeHeader(decodeHex(wire.frames[frame].frame)), decodePosition(head)), expected, `${frame} after ${head.sequence}`);
+    assert.equal(classifyHeader(decodeHeader(decodeHex(wire.frames[frame].frame)), BigInt(head)), expected, `${frame} after ${head}`);
   }
 });
 

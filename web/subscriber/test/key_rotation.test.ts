@@ -12,7 +12,7 @@ import { frameHeaderSize, InvalidFrameError } from "../src/wire/frame.js";
 import { ciphertextOffset, streamOffset } from "../src/wire/header.js";
 import { encodeSignedBytes, SubscriberKey } from "../src/wire/identity.js";
 import { createStream, encodeGrantKeys, encodeTicket } from "../src/wire/ticket.js";
-import { createHeadProof, Verifier } from "../src/wire/verifier.js";
+import { Verifier } from "../src/wire/verifier.js";
 
 const networkId = new Uint8Array(32);
 const stream = await createStream(networkId, create(StreamRouteSchema));
@@ -43,19 +43,19 @@ for (const [name, pinnedKey] of Object.entries({ sponsor: sponsorKey, service: o
   });
 }
 
-test("a replaced publisher key is valid only before the first run of its replacement", async () => {
-  const wire = JSON.parse(readFileSync("../../test/formats/testdata/wire-v2.json", "utf8"));
-  const verifier = new Verifier({ ...stream, id: wire.stream_id }, newKey.publicKey, oldKey.publicKey);
+test("a replaced publisher key is valid only for its own generations", async () => {
+  const wire = JSON.parse(readFileSync("../../test/formats/testdata/wire-v3.json", "utf8"));
+  const verifier = new Verifier({ ...stream, id: wire.stream_id }, newKey.publicKey, [{ key: oldKey.publicKey, lastGeneration: BigInt(wire.frames.second_batch.generation) }]);
   async function signAndVerify(name: string, key: SubscriberKey): Promise<void> {
     const frame = Uint8Array.from(Buffer.from(wire.frames[name].frame, "hex"));
     const fields = [frame.subarray(0, 1), frame.subarray(streamOffset, ciphertextOffset), await hashBytes(frame.subarray(ciphertextOffset))];
-    frame.set(await key.signBytes(encodeSignedBytes("stream-frame", networkId, stream.scope, ...fields)), frameHeaderSize);
+    frame.set(await key.signBytes(encodeSignedBytes("stream-frame.3", networkId, stream.scope, ...fields)), frameHeaderSize);
     await verifier.verifyFrame(frame);
   }
-  await signAndVerify("after_restart", oldKey);
   await signAndVerify("after_restart", newKey);
   await signAndVerify("second_batch", oldKey);
   await assert.rejects(signAndVerify("after_restart", oldKey), InvalidFrameError);
+  await assert.rejects(signAndVerify("second_batch", newKey), InvalidFrameError);
 });
 
 test("an early grant keeps the ticket until it is due or its service key is replaced", async () => {
@@ -67,26 +67,16 @@ test("an early grant keeps the ticket until it is due or its service key is repl
   assert.equal((await issueGrant(newKey, sponsorKey, 2n)).inheritTicket(first), undefined);
 });
 
-test("a publisher key that was replaced twice verifies a branch only if the subscription has had it", async () => {
-  const wire = JSON.parse(readFileSync("../../test/formats/testdata/wire-v2.json", "utf8"));
-  const keys = await Promise.all([0, 1, 2, 3].map(() => SubscriberKey.generate()));
-  const scoped = await createStream(networkId, create(StreamRouteSchema, { streamId: wire.stream_id }));
-  const ticket = create(TicketSchema, { streamId: scoped.id });
-  ticket.signature = await oldKey.signBytes(encodeTicket(scoped, ticket));
-  function decodeGrant(keyIndex: number, previous?: Grant): Promise<Grant> {
-    const route = { streamId: scoped.id, serviceKey: oldKey.publicKey, publisherKey: keys[keyIndex]!.publicKey, previousPublisherKey: keys[keyIndex - 1]!.publicKey, relays: [{}] };
-    return Grant.decode(create(GrantSchema, { networkId, epochMs: 1n, route, ticket }), 0, previous);
-  }
-  async function signProof(key: SubscriberKey): Promise<Uint8Array> {
-    const frame = Uint8Array.from(Buffer.from(wire.frames.second_batch.frame, "hex"));
-    const fields = [frame.subarray(0, 1), frame.subarray(streamOffset, ciphertextOffset), await hashBytes(frame.subarray(ciphertextOffset))];
-    frame.set(await key.signBytes(encodeSignedBytes("stream-frame", networkId, scoped.scope, ...fields)), frameHeaderSize);
-    return createHeadProof(frame);
-  }
-  const first = await decodeGrant(1);
-  for (const { verifier } of [await decodeGrant(3, first), await decodeGrant(3, await decodeGrant(2, first))]) {
-    assert.equal((await verifier.verifyBranch(await signProof(keys[0]!))).runId, 0n);
-    assert.equal((await verifier.verifyBranch(await signProof(keys[1]!))).hasReplacedKey, true);
-    await assert.rejects(verifier.verifyProof(await signProof(keys[1]!)), InvalidFrameError);
-  }
+test("a former publisher key verifies only its own generations", async () => {
+  const wire = JSON.parse(readFileSync("../../test/formats/testdata/wire-v3.json", "utf8"));
+  const decodeHex = (text: string) => Uint8Array.from(Buffer.from(text, "hex"));
+  const scoped = { ...stream, networkId: decodeHex(wire.network_id), id: wire.stream_id, scope: decodeHex(wire.scope) };
+  const key = decodeHex(wire.publisher_key).subarray(0, 32);
+  const lastGeneration = BigInt(wire.frames.second_batch.generation);
+  const replaced = new Verifier(scoped, newKey.publicKey, [{ key, lastGeneration }]);
+  assert.equal((await replaced.verifyFrame(decodeHex(wire.frames.second_batch.frame))).hasReplacedKey, true);
+  await assert.rejects(replaced.verifyFrame(decodeHex(wire.frames.after_restart.frame)), InvalidFrameError);
+  const current = new Verifier(scoped, key, [{ key: new Uint8Array(), lastGeneration }]);
+  await assert.rejects(current.verifyFrame(decodeHex(wire.frames.second_batch.frame)), InvalidFrameError);
+  assert.equal((await current.verifyFrame(decodeHex(wire.frames.after_restart.frame))).hasReplacedKey, undefined);
 });

@@ -23,18 +23,22 @@ type Stream struct {
 
 // NewVerifier returns a verifier of the stream's frames.
 func (s Stream) NewVerifier() *wire.Verifier {
-	return wire.NewVerifier(s.Network, s.Scope, s.ID, s.Key.Public(), identity.PublicKey{})
+	return wire.NewVerifier(s.Network, s.Scope, s.ID, s.Key.Public())
 }
 
 // StartFirstRun starts the run of wire.MinGeneration, which has no predecessor.
 func (s Stream) StartFirstRun() *Run {
-	return s.StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, wire.Position{}, true)
+	return s.StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, 0, false)
 }
 
 // StartRun starts a run whose first message follows previous.
-func (s Stream) StartRun(run wire.Run, previous wire.Position, isPreviousUncertain bool) *Run {
+func (s Stream) StartRun(run wire.Run, previous protocol.Sequence, isPreviousUncertain bool) *Run {
+	var uncertainBefore wire.Generation
+	if isPreviousUncertain {
+		uncertainBefore = run.Generation
+	}
 	return &Run{stream: s, Signer: wire.NewSigner(wire.SignerConfig{
-		Key: s.Key, Network: s.Network, Scope: s.Scope, Stream: s.ID, Run: run, Previous: previous, IsPreviousUncertain: isPreviousUncertain,
+		Key: s.Key, Network: s.Network, Scope: s.Scope, Stream: s.ID, Run: run, Previous: previous, UncertainBefore: uncertainBefore,
 	})}
 }
 

@@ -6,7 +6,7 @@ import type { Core } from "./state.js";
 
 /** Takes a link that has failed. It allows one attempt to resume. */
 export function recordDetachedBacklog(core: Core, relay: LinkedRelay): void {
-  if (relay !== core.primary && relay.link.hasFeed && relay.link.hasBacklog) relay.detachedHead = relay.link.head.sequence || undefined;
+  if (relay !== core.primary && relay.link.hasFeed && relay.link.hasBacklog) relay.detachedHead = relay.link.head || undefined;
   else if (core.order.hasMissing) relay.detachedHead = undefined;
 }
 

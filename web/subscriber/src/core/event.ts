@@ -21,8 +21,17 @@ export interface Route {
   hasNewKeys: boolean;
   /** The key of every earlier frame has been replaced. */
   hasNewPublisherKey?: boolean;
-  /** The stream has closed, and had this route last. It implies StreamClosed. */
-  isFinal?: boolean;
+  /** Set when the stream has closed. It implies StreamClosed. */
+  lastRun?: LastRun | undefined;
+}
+
+/** The ledger's record of a closed stream's last run. */
+export interface LastRun {
+  runId: bigint;
+  /** The next two fields hold the run's end. */
+  hasEnd: boolean;
+  lastSequence: Sequence;
+  uncertainBefore: bigint;
 }
 
 export enum EventKind {
@@ -94,7 +103,7 @@ export type Action =
   | { kind: ActionKind.Report; relay: RelayId; service: Service }
   | { kind: ActionKind.Start; after: Sequence }
   | DeliverAction
-  | { kind: ActionKind.Gap; after: Sequence; until: Sequence; isUncertain: boolean; isRewind?: true }
+  | { kind: ActionKind.Gap; after: Sequence; until: Sequence; isUncertain: boolean }
   | { kind: ActionKind.Fault; relay: RelayId; fault: Fault }
   | { kind: ActionKind.Claim; relay: RelayId; claim: Claim }
   | { kind: ActionKind.End };

@@ -88,7 +88,7 @@ export function maintainFeeds(core: Core): void {
 
 /** Reports whether the relay's feed has just supplied the head, or has just started there. */
 function isAdvancingHead(core: Core, { link, repair }: RelayState): boolean {
-  return link !== undefined && link.hasFeed && link.head.sequence === core.head && !core.pollDeadline(repair.readyAt + repairTimeout);
+  return link !== undefined && link.hasFeed && link.head === core.head && !core.pollDeadline(repair.readyAt + repairTimeout);
 }
 
 /** Reports whether the relay's feed is supplying messages that another feed has passed. The relay may retain them only for that feed. */
@@ -99,7 +99,7 @@ export function holdsBacklog(core: Core, relay: RelayState): boolean {
 /** Reports whether the relay's feed is supplying a backlog that no other feed has shown to retain, with a signed frame or proof. */
 export function isOnlyBacklogFeed(core: Core, relay: RelayState): boolean {
   const retainsBacklog = ({ link }: RelayState) =>
-    link !== relay.link && link?.hasFeed && link.head.sequence <= core.head && (link.isDelivering || link.fault === Fault.Late);
+    link !== relay.link && link?.hasFeed && link.head <= core.head && (link.isDelivering || link.fault === Fault.Late);
   return relay.hasLink() && relay.link.hasBacklog && !core.relays.some(retainsBacklog) && isAdvancingHead(core, relay);
 }
 
@@ -162,7 +162,7 @@ export function ensureFeed(core: Core, relay: RelayState, pass = new Search()): 
 /** Asks the primary for every batch that could count as its loss, so that a close from which it resumes in time costs it nothing. */
 function getResumePosition(core: Core, relay: RelayState): Sequence {
   if (hasDetachedBacklog(core, relay)) return core.head;
-  return relay === core.primary ? getLower(core.loss.pending[0]?.header.previous.sequence ?? core.head, core.head) : core.order.knownHead;
+  return relay === core.primary ? getLower(core.loss.pending[0]?.header.previous ?? core.head, core.head) : core.order.knownHead;
 }
 
 export function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {

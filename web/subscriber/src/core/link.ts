@@ -2,7 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, distantPast, type Duration, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
 import { FrameType } from "../wire/frame.js";
 import { classifyHeader, emptyHeader, getHead, getNextSequence, type Header, isAfter, isSameRun } from "../wire/header.js";
-import { createPosition, getHigher, getLower, type Sequence } from "../wire/sequence.js";
+import { getHigher, getLower, type Sequence } from "../wire/sequence.js";
 import { Fault, isDeclaredFault, isRelayFault } from "./fault.js";
 import { type AckEvent, type LinkEvent, LinkEventKind, type Mode } from "./link_event.js";
 import type { OutdatedFeed } from "./outdated_feed.js";
@@ -66,7 +66,7 @@ export class Link {
   private isCatchingUp = false;
   private isUnauthenticated = false;
   private pendingAckCount = 1;
-  head = createPosition(0n);
+  head: Sequence = 0n;
   /** The end of the gaps that the relay declared above head. */
   private declaredUntil: Sequence = 0n;
   /** The feed's last signed frame, or the head proof if the feed started there. */
@@ -185,19 +185,19 @@ export class Link {
       case LinkEventKind.Status:
         return event.isStalled && this.latest.type !== FrameType.RunEnd ? this.raiseFault(Fault.Stall) : Fault.None;
       case LinkEventKind.Gap: // The next signed frame shows how much is missing.
-        if (event.after <= getHigher(this.head.sequence, this.declaredUntil)) this.declaredUntil = getHigher(this.declaredUntil, event.until);
+        if (event.after <= getHigher(this.head, this.declaredUntil)) this.declaredUntil = getHigher(this.declaredUntil, event.until);
     }
     return Fault.None;
   }
 
   /** A Pong follows every batch up to its head. The claim is unsigned, so the feed's head stays. */
   private classifyClaimedHead(head: Sequence): Fault {
-    if (head <= this.head.sequence || head < this.latest.firstSequence || this.fault === Fault.Stall) return Fault.None;
-    return this.raiseFault(!this.hasPosition || this.head.sequence < this.backlogUntil ? Fault.Silence : this.classifyOmission(head));
+    if (head <= this.head || head < this.latest.firstSequence || this.fault === Fault.Stall) return Fault.None;
+    return this.raiseFault(!this.hasPosition || this.head < this.backlogUntil ? Fault.Silence : this.classifyOmission(head));
   }
 
   private get hasPosition(): boolean {
-    return this.head.sequence !== 0n || this.latest.runId !== 0n;
+    return this.head !== 0n || this.latest.runId !== 0n;
   }
 
   private classifyOmission(until: Sequence): Fault {
@@ -219,14 +219,14 @@ export class Link {
     this.restartTimers(now);
     if (!this.hasFeed) return Fault.None;
     const proven = getHead(ack.header);
-    const start = getHigher(getLower(ack.after, proven.sequence), this.mode.after ?? 0n);
-    [this.head, this.latest] = start === proven.sequence ? [proven, ack.header] : [createPosition(start), emptyHeader];
+    const start = getHigher(getLower(ack.after, proven), this.mode.after ?? 0n);
+    [this.head, this.latest] = [start, start === proven ? ack.header : emptyHeader];
     this.declaredUntil = 0n;
     this.burstLength = 0;
-    this.backlogUntil = proven.sequence;
+    this.backlogUntil = proven;
     this.sampledAt = undefined;
     this.isCatchingUp = this.hasBacklog = false;
-    this.mayPing = ack.header.messageCount > 0 || start < proven.sequence;
+    this.mayPing = ack.header.messageCount > 0 || start < proven;
     if (ack.header.runId === 0n || (ack.isStalled && ack.header.type !== FrameType.RunEnd)) return this.raiseFault(Fault.Stall);
     return this.mode.start === Start.AFTER && start > this.mode.after ? Fault.DeclaredGap : Fault.None;
   }
@@ -234,7 +234,7 @@ export class Link {
   private classifyFrame(now: Time, header: Header): Fault {
     const continuity = classifyHeader(header, this.head);
     if (continuity === "stale" || !isAfter(header, this.latest)) return Fault.None; // A replayed frame is no progress.
-    let fault = continuity === "missing" && this.hasPosition ? this.classifyOmission(header.previous.sequence) : Fault.None;
+    let fault = continuity === "missing" && this.hasPosition ? this.classifyOmission(header.previous) : Fault.None;
     this.advanceFeed(now, header);
     this.recordDelay(now, this.getDelay(now, header));
     if (this.fault === Fault.Silence && fault === Fault.None) this.tolerantUntil = now + getHeartbeatInterval(this.timing.epochLength);
@@ -270,8 +270,7 @@ export class Link {
     // The heartbeat that ends a burst does not show that the stream is idle.
     this.mayPing = header.messageCount > 0 || (header.type === FrameType.Heartbeat && this.burstLength >= burstBatchCount);
     this.burstLength = isLiveBatch && interval < burstInterval && continuesRun ? this.burstLength + 1 : 0;
-    const head = getHead(header);
-    if (head.sequence >= this.head.sequence) this.head = head;
+    this.head = getHigher(this.head, getHead(header));
     this.latest = header;
     this.silentSince = now;
     this.answeredSilence = 0;

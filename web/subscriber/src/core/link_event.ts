@@ -3,8 +3,8 @@ import type { Frame } from "../wire/frame.js";
 import type { Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 
-/** What a link asks of its relay. A resumed subscription sets resumedSequence, which selects AckEvent.afterBatch, in each of its actions. */
-export type Mode = ({ start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined }) & { resumedSequence?: Sequence };
+/** What a link asks of its relay. */
+export type Mode = { start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined };
 
 export enum LinkEventKind {
   Tick,
@@ -19,7 +19,7 @@ export enum LinkEventKind {
   RepairData,
   /** Ends the answer to the oldest unanswered Repair. */
   RepairEnd,
-  /** A failed dial, a refusal or the connection's end. With isUnassigned the relay does not carry the stream, and with isFinal it has acknowledged no message above header. */
+  /** A failed dial, a refusal or the connection's end. With isUnassigned the relay does not carry the stream. */
   Closed,
 }
 
@@ -30,9 +30,9 @@ export type LinkEvent =
   | FrameEvent
   | { kind: LinkEventKind.Invalid; error?: Error }
   | { kind: LinkEventKind.Gap; after: Sequence; until: Sequence }
-  | { kind: LinkEventKind.Status; isStalled: boolean; branches?: Header[] }
+  | { kind: LinkEventKind.Status; isStalled: boolean }
   | { kind: LinkEventKind.Pong | LinkEventKind.RepairEnd; head: Sequence }
-  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; maxRelayCount?: number; branches?: Header[]; error?: Error };
+  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; error?: Error };
 
 export interface AckEvent {
   kind: LinkEventKind.Ack;
@@ -45,9 +45,6 @@ export interface AckEvent {
   hasInvalidProof?: boolean;
   /** Others than the relay can alter the connection's frames. */
   isUnauthenticated: boolean;
-  branches?: Header[];
-  /** SubscribeAck.after_proof. */
-  afterBatch?: Header | undefined;
 }
 
 export interface FrameEvent {

@@ -91,8 +91,8 @@ export function recordPrimaryFault(core: Core, event: LinkEvent, fault: Fault): 
   if (fault === Fault.None) return;
   loss.lastFault = fault;
   if (event.kind === LinkEventKind.Frame && fault !== Fault.Late) {
-    if (fault === Fault.DeclaredGap && event.header.previous.sequence <= primary.link!.backlogUntil) return;
-    loss.omittedUntil = event.header.previous.sequence;
+    if (fault === Fault.DeclaredGap && event.header.previous <= primary.link!.backlogUntil) return;
+    loss.omittedUntil = event.header.previous;
     loss.omissionFault = fault;
   }
 }
@@ -169,8 +169,8 @@ function isWithholding(link: Link | undefined): boolean {
 /** A loss is counted up to a deadline late, so the order of the stream decides which losses form one outage. */
 function recordLoss(core: Core, lostAt: Time, header: Header, fault: Fault): void {
   const { policy } = core.loss;
-  if (header.previous.sequence === core.loss.lostUntil) policy.continueOutage();
-  core.loss.lostUntil = getHead(header).sequence;
+  if (header.previous === core.loss.lostUntil) policy.continueOutage();
+  core.loss.lostUntil = getHead(header);
   const backup = core.backups.find((relay) => relay.isOpen);
   if (policy.recordLoss(lostAt, header.messageCount, fault) && core.route.mayReport && backup) {
     core.emitAction({ kind: ActionKind.Report, relay: backup.id, service: policy.takeReport(core.now) });

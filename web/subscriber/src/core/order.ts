@@ -1,9 +1,9 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Frame } from "../wire/frame.js";
-import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
-import { createPosition, getFirstSequence, getGeneration, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
-import { BranchState, checkBranches, getGenerationEnd, recordRunChange, reportBranch } from "./branch.js";
+import { classifyHeader, type Continuity, emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
+import { getFirstSequence, getGeneration, getHigher, getLastSequence, getLower, type Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
+import { setMode } from "./feeds.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { attributeBatch } from "./loss.js";
 import type { LinkedRelay } from "./relays.js";
@@ -27,7 +27,7 @@ interface BufferedBatch {
 
 /** Puts the batches of all links in order. */
 export class OrderState {
-  head = createPosition(0n);
+  head: Sequence = 0n;
   /** The highest signed position that a live feed has passed. Only a repair supplies what is missing below. */
   knownHead: Sequence = 0n;
   /** Sorted. Messages are missing before its first batch. */
@@ -38,19 +38,18 @@ export class OrderState {
   /** The latest signed frame or proof. isLatestPending is true until the head has reached it. */
   latest = emptyHeader;
   isLatestPending = false;
-  /** The application knows that messages between uncertainAfter and uncertainBefore may be lost. */
+  /** The application knows that the messages in (uncertainAfter, uncertainUntil] may be lost. */
   uncertainAfter: Sequence = 0n;
-  uncertainBefore: Sequence = 0n;
+  uncertainUntil: Sequence = 0n;
   /** A run that began at or below runStart did so before the subscription, and is no gap. */
   runStart: Sequence = 0n;
-  /** A frame of the last one that has been reported. */
-  minorityRun = emptyHeader;
+  /** The highest provisional generation that has been reported. */
+  provisional = 0n;
   /** The message that Start.LATEST selects, if no feed is known to carry it. It is no gap if all relays lack it. */
   optional: Sequence = 0n;
-  readonly branches = new BranchState();
 
   get hasMissing(): boolean {
-    return this.knownHead > this.head.sequence;
+    return this.knownHead > this.head;
   }
 
   raiseLatest(header: Header): void {
@@ -70,11 +69,11 @@ export class OrderState {
 
   /** Yields the missing ranges above floor, in order. It omits the range above the buffer while that is half full. */
   *listMissing(floor: Sequence): Generator<{ after: Sequence; until: Sequence }> {
-    let after = getHigher(floor, this.head.sequence);
+    let after = getHigher(floor, this.head);
     for (let { index } = searchBatches(this.buffer, after + 1n); index < this.buffer.length; index++) {
       const { header } = this.buffer[index]!;
-      if (header.previous.sequence > after) yield { after, until: header.previous.sequence };
-      after = getHead(header).sequence;
+      if (header.previous > after) yield { after, until: header.previous };
+      after = getHead(header);
     }
     if (this.knownHead > after && this.bufferedBytes < maxBufferedBytes / 2) yield { after, until: this.knownHead };
   }
@@ -84,7 +83,7 @@ export class OrderState {
 export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent): boolean {
   if (!("header" in event) || event.header.runId === 0n) return false;
   const { order } = core;
-  let passed = getHead(event.header).sequence;
+  let passed = getHead(event.header);
   order.raiseLatest(event.header);
   // Without a feed on this link, that of another is about to deliver these messages.
   if (event.kind === LinkEventKind.Ack) passed = relay.link.hasFeed ? getLower(passed, event.after) : 0n;
@@ -113,9 +112,6 @@ export function deliverBatches(core: Core): void {
     const continuity = checkContinuity(core, batch.header);
     if (continuity === "missing") break;
     if (continuity !== "stale") {
-      recordRunChange(order, batch.header, (core.config.mode.after ?? 0n) > 0n);
-      // A consumer may exit after this batch, and resume above the branch.
-      if (order.branches.pending.length > 0) checkBranches(core);
       core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
       order.head = getHead(batch.header);
       core.extendDrain();
@@ -129,49 +125,50 @@ export function deliverBatches(core: Core): void {
 
 /** Compares header with the head, and reports a possible gap between them once. */
 function checkContinuity(core: Core, header: Header): Continuity {
-  const { order, head } = core;
-  let continuity = classifyHeader(header, order.head);
-  // A relay takes such a frame as its first, but the subscription may precede that earlier run.
-  if (continuity === "contiguous" && head === 0n && header.isPreviousUncertain) continuity = "uncertain";
-  const uncertaintyEnd = getUncertaintyEnd(header);
-  const isReported = head === order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore;
-  const continuedEnd = getContinuedRunEnd(core, header);
-  if (continuedEnd > order.branches.reportedUntil) core.start.unreportedUntil = core.config.mode.after!;
-  if (continuity !== "missing" && continuity !== "stale" && isMinorityRun(header) && !isSameRun(header, order.minorityRun)) {
-    reportMinorityRun(core, header);
-  } else if (continuity === "uncertain" && !isReported && uncertaintyEnd > order.runStart) {
-    order.uncertainAfter = head;
-    order.uncertainBefore = header.firstSequence;
-    reportPossibleGap(core, getHigher(header.firstSequence - 1n, head));
-  }
-  // An earlier gap may include the run of header, and omit the one that it continues.
-  reportBranch(core, continuedEnd);
+  const continuity = classifyHeader(header, core.head);
+  const generation = getGeneration(header.firstSequence);
+  if (continuity === "missing" || continuity === "stale") return continuity;
+  if (header.isProvisional && generation > core.order.provisional) reportProvisionalRun(core, core.head, generation);
+  else if (continuity === "uncertain") reportUncertainty(core, header.previous, header.uncertainBefore, header.firstSequence - 1n);
   return continuity;
 }
 
-/** Returns 0, or the end of a run below the resumed one that a run above it continues. That is then no branch. */
-function getContinuedRunEnd(core: Core, { previous, firstSequence }: Header): Sequence {
-  const resumed = getGeneration(core.config.mode.after ?? 0n);
-  return previous.sequence > 0n && getGeneration(previous.sequence) < resumed && resumed < getGeneration(firstSequence) ? getGenerationEnd(previous.sequence) : 0n;
+/** Takes what a run's first frame, or the stream's end, states of the messages through until. The head is at least previous. */
+export function reportUncertainty(core: Core, previous: Sequence, uncertainBefore: bigint, until: Sequence): void {
+  const { order, head } = core;
+  const generation = getGeneration(previous);
+  let after = head;
+  if (head === previous) {
+    if (uncertainBefore === 0n) return;
+    until = getFirstSequence(uncertainBefore) - 1n;
+  } else if (previous > 0n && getHigher(generation, order.provisional) < getGeneration(head)) {
+    after = getFirstSequence(generation) - 1n; // A run that the ledger never had, such as a thief's, has hidden that one.
+  }
+  const isReported = head === order.uncertainAfter && until <= order.uncertainUntil;
+  if (!isReported && until >= order.runStart) reportPossibleGap(core, after, getHigher(until, head));
 }
 
-/**
- * Reports the range from the head through until. The first such gap includes the runs before the start, because the
- * subscription may never see the run under which their last messages were confirmed.
- */
-export function reportPossibleGap(core: Core, until: Sequence): void {
-  const after = core.start.unreportedUntil > 0n ? 0n : core.head;
-  core.start.unreportedUntil = 0n;
+/** Covers the whole generation, in which another run may get messages confirmed. */
+export function reportProvisionalRun(core: Core, after: Sequence, generation: bigint): void {
+  core.order.provisional = generation;
+  reportPossibleGap(core, after, getLastSequence(generation));
+}
+
+export function reportPossibleGap(core: Core, after: Sequence, until: Sequence): void {
+  core.order.uncertainAfter = core.head;
+  core.order.uncertainUntil = until;
   core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: true });
 }
 
-/** Reports a possible gap through the end of the run's generation. The other relays may confirm an earlier run, or another one with the same sequence numbers. */
-export function reportMinorityRun(core: Core, header: Header): void {
-  const until = header.firstSequence - getIndexInRun(header.firstSequence) + maxRunLength + 2n;
-  core.order.minorityRun = header;
-  core.order.uncertainAfter = core.head;
-  core.order.uncertainBefore = until;
-  reportPossibleGap(core, until);
+/**
+ * Restarts a feed that goes on below the head's generation, after that has stopped. The feed then fails, so backups are tried,
+ * and its relay asks the publisher to number above the head.
+ */
+export function requestHigherRun(core: Core, relay: LinkedRelay, header: Header): void {
+  const isLower = getGeneration(header.firstSequence) < getGeneration(core.head);
+  if (isLower && relay.link.hasFeed && relay.link.isCurrent && header.publishedAtMicros - core.order.latest.publishedAtMicros > core.timing.deadline) {
+    setMode(core, relay, { start: Start.AFTER, after: core.head });
+  }
 }
 
 /** Discards the highest batches, so that those which can be delivered first always fit. */
@@ -179,8 +176,8 @@ function evictBatches({ order, relays }: Core): void {
   while (order.bufferedBytes > maxBufferedBytes) {
     const evicted = order.buffer.pop()!;
     order.bufferedBytes -= getQueuedSize(evicted.frame);
-    order.evictedUntil = getHigher(order.evictedUntil, getHead(evicted.header).sequence);
-    const bufferEnd = getHead(order.buffer.at(-1)!.header).sequence;
+    order.evictedUntil = getHigher(order.evictedUntil, getHead(evicted.header));
+    const bufferEnd = getHead(order.buffer.at(-1)!.header);
     for (const { repair } of relays) {
       repair.forgetAbove(bufferEnd);
       repair.failedUntil = getLower(repair.failedUntil, bufferEnd);
@@ -191,19 +188,16 @@ function evictBatches({ order, relays }: Core): void {
 /** Reports every missing range up to limit as a gap, and delivers the batches behind it. */
 export function skipMissing(core: Core, limit: Sequence): void {
   while (core.head < limit) {
-    const until = getLower(limit, core.order.buffer[0]?.header.previous.sequence ?? limit);
+    const until = getLower(limit, core.order.buffer[0]?.header.previous ?? limit);
     const after = getHigher(core.head, core.order.optional);
     if (until > after) reportLostRange(core, after, until);
-    core.order.head = createPosition(until);
+    core.order.head = until;
     deliverBatches(core);
   }
 }
 
 function reportLostRange(core: Core, after: Sequence, until: Sequence): void {
   // No relay knew the stream when the subscription started, so the range may precede it.
-  if (after === 0n) return reportPossibleGap(core, until);
-  // The range includes the first batch of a later run, which may have been uncertain.
-  const { unreportedUntil } = core.start;
-  if (unreportedUntil > 0n && getFirstSequence(getGeneration(until)) > getHigher(after, core.order.runStart)) reportPossibleGap(core, unreportedUntil);
+  if (after === 0n) return reportPossibleGap(core, 0n, until);
   core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: false });
 }

@@ -1,12 +1,10 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
-import type { Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
-import { closeBranchPoll } from "./branch_poll.js";
 import { departRelay, redialDepartedRelay, takeRelay } from "./departure.js";
 import { recordDetachedBacklog } from "./detached_backlog.js";
-import { RelayEnd, startDrain } from "./end.js";
+import { startDrain } from "./end.js";
 import { ActionKind, type RelayId, type Route } from "./event.js";
 import { ensureFeed } from "./feeds.js";
 import { defaultConnectTimeout, Link } from "./link.js";
@@ -43,7 +41,8 @@ export class RelayState {
   /** The number of recent clean periods. */
   idleCloseCount = 0;
   repair = new RepairState();
-  end = new RelayEnd();
+  /** The relay has shown its last head of the closed stream. */
+  hasAnswered = false;
   /** False from the redial of a departed relay until it advances the head. */
   mayRedial = false;
   /** A departed relay has done so, or no relay was reachable, during its present timeout. */
@@ -56,8 +55,6 @@ export class RelayState {
   hasProof = false;
   /** Adds to hasNoProof that the relay has shown a proof that failed verification. */
   hasInvalidProof = false;
-  /** The relay's branches that precede the start of a resumed subscription, one for each run. Another relay may still backdate that start. */
-  earlyBranches: Header[] = [];
 
   constructor(readonly id: RelayId) {}
 
@@ -74,10 +71,7 @@ export type LinkedRelay = RelayState & { link: Link };
 
 /** Keeps the links and the order of the relays that remain. */
 export function setRoute(core: Core, route: Route): void {
-  const polled = core.branchPoll.relay;
-  if (polled && (route.hasNewKeys || !route.relays.includes(polled.id))) closeBranchPoll(core);
   if (route.hasNewPublisherKey && !core.start.isFixed) resetStart(core);
-  if (route.hasNewPublisherKey && core.start.isFixed) core.start.precedesKeyChange = true;
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
   const relays: RelayState[] = [];
   const closedFeeds: RelayId[] = [];
@@ -97,9 +91,9 @@ export function setRoute(core: Core, route: Route): void {
   }
   const primaryId = route.relays[0] ?? 0;
   core.relays = [...relays.filter(({ id }) => id === primaryId), ...relays.filter(({ id }) => id !== primaryId)];
-  if (!route.isFinal || !core.route.isFinal) core.end = undefined;
+  if (!route.lastRun || !core.route.lastRun) core.end = undefined;
   core.route = route;
-  if (route.isFinal) startDrain(core);
+  if (route.lastRun) startDrain(core);
   if (core.loss.relay === 0 || primaryId !== core.loss.relay) startLossRecord(core, primaryId);
   // Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only in free memory.
   for (const relay of core.relays) {
@@ -119,7 +113,6 @@ export function ensureLink(core: Core, relay: RelayState, mode: Mode, pass = new
 }
 
 export function dialRelay(core: Core, relay: RelayState, mode: Mode): void {
-  if (relay === core.branchPoll.relay) closeBranchPoll(core);
   if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
   const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
   relay.link = new Link(core.now, core.timing, mode, timeout);

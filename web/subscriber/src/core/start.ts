@@ -1,15 +1,14 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval } from "../time.js";
-import { emptyHeader, getHead, type Header, isAfter, isClaim, isMinorityRun } from "../wire/header.js";
-import { createPosition, getHigher, getIndexInRun, type Position, type Sequence } from "../wire/sequence.js";
-import { recordStart } from "./branch.js";
+import { emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
+import { getFirstSequence, getGeneration, getHigher, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
 import { minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
-import { deliverBatches, OrderState, reportMinorityRun, skipMissing } from "./order.js";
-import { closeLink, demoteBackup, dialRelay, isOverdue, type LinkedRelay, setRoute } from "./relays.js";
+import { deliverBatches, reportPossibleGap, reportProvisionalRun, skipMissing } from "./order.js";
+import { closeLink, demoteBackup, dialRelay, isOverdue, type LinkedRelay } from "./relays.js";
 import type { Core } from "./state.js";
 
 /** Bounds the wait for further relays when the first could not show that it is current. */
@@ -24,17 +23,6 @@ export class StartState {
   fixedAt = distantFuture;
   /** A live feed has had a valid frame before the start. */
   hasVerifiedFrame = false;
-  /** The publish time from which every message is delivered or reported. It is at most fixedAt. */
-  owedSince = distantFuture;
-  /** owedSince covers the batch of the message mode.after. */
-  isResumeDated = false;
-  /** The replaced publisher key was the current one after owedSince. */
-  precedesKeyChange = false;
-  /**
-   * Ends the runs before the start, until a gap has covered them. A publisher of such a run may still get messages confirmed,
-   * if the stream moves during a partition.
-   */
-  unreportedUntil: Sequence = 0n;
 
   get needsSecondAck(): boolean {
     return !this.isFixed && this.firstAckAt !== distantFuture;
@@ -45,7 +33,7 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
   const { mode } = core.config;
   const { link } = relay;
   if (event.kind === LinkEventKind.Ack && mode.start === Start.AFTER) {
-    fixStart(core, createPosition(mode.after), emptyHeader);
+    fixStart(core, mode.after, emptyHeader);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
   } else if (event.kind === LinkEventKind.Frame) {
@@ -116,7 +104,7 @@ function requestMajorityProofs(core: Core): boolean {
   let missingCount = Math.trunc(core.relays.length / 2) + 1 - core.relays.filter((relay) => relay.hasProof).length;
   let isPending = false;
   for (const relay of core.relays) {
-    if (missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.end.hasAnswered) continue;
+    if (missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.hasAnswered) continue;
     isPending = true;
     if (!relay.link && relay !== core.primary && !core.end) dialRelay(core, relay, { start: Start.REPAIR_ONLY });
     if (relay.link && !isOverdue(core, relay.link, relay.link.requestedAt)) missingCount--;
@@ -128,49 +116,27 @@ function requestMajorityProofs(core: Core): boolean {
 function startAtLatest(core: Core): void {
   const { header, after } = core.start.best;
   const head = getHead(header);
-  const hasMessage = head.sequence > 0n;
-  if (hasMessage && after >= head.sequence) core.order.optional = head.sequence;
+  const hasMessage = head > 0n;
+  if (hasMessage && after >= head) core.order.optional = head;
   // The primary's feed may never have the message.
-  if (core.order.optional !== 0n || core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head.sequence);
-  fixStart(core, hasMessage ? { ...head, sequence: head.sequence - 1n } : head, header);
+  if (core.order.optional !== 0n || core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head);
+  fixStart(core, hasMessage ? head - 1n : head, header);
   deliverBatches(core);
   for (const relay of core.backups) {
     if (relay.link && !relay.link.isLive && (!relay.isOpen || !core.order.hasMissing)) closeLink(core, relay);
   }
 }
 
-/** Starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the subscription and are no gap. */
-function fixStart(core: Core, head: Position, proof: Header): void {
+/** Starts above head, which proof shows. The earlier runs precede the subscription, unless one of them may still publish. */
+function fixStart(core: Core, head: Sequence, proof: Header): void {
   const { order } = core;
   core.start.isFixed = true;
-  core.start.fixedAt = core.start.owedSince = core.now;
+  core.start.fixedAt = core.now;
   order.head = head;
-  order.knownHead = getHigher(order.knownHead, head.sequence);
-  recordStart(order);
-  core.emitAction({ kind: ActionKind.Start, after: head.sequence });
-  if (proof.runId !== 0n && (head.sequence > 0n || proof.isPreviousUncertain)) core.start.unreportedUntil = getHigher(head.sequence, proof.firstSequence - 1n);
+  order.knownHead = getHigher(order.knownHead, head);
   order.runStart = proof.firstSequence;
-  if (isMinorityRun(proof)) reportMinorityRun(core, proof);
-  else if (isClaim(proof)) order.runStart--;
-}
-
-/** Forgets a revoked run, and dials every relay again from below the run of header, which has revoked it. */
-export function rewindToRun(core: Core, header: Header): void {
-  let { head } = core.order;
-  const { runChanges } = core.order.branches;
-  const first = header.firstSequence - getIndexInRun(header.firstSequence) + 1n;
-  core.order = new OrderState();
-  core.start.best = new StartState().best;
-  core.loss.pending = [];
-  core.loss.omittedUntil = 0n;
-  if (head.sequence >= first) {
-    head = createPosition(first - 1n);
-    core.order.uncertainAfter = head.sequence;
-    core.order.uncertainBefore = first;
-    core.start.unreportedUntil = 0n;
-    core.emitAction({ kind: ActionKind.Gap, after: 0n, until: head.sequence, isUncertain: true, isRewind: true });
-  } else core.order.branches.runChanges = runChanges;
-  core.order.head = head;
-  core.order.knownHead = head.sequence;
-  setRoute(core, { ...core.route, hasNewKeys: true });
+  core.emitAction({ kind: ActionKind.Start, after: head });
+  const generation = getGeneration(proof.firstSequence);
+  if (proof.isProvisional) reportProvisionalRun(core, 0n, generation);
+  else if (proof.isOverlapping) reportPossibleGap(core, 0n, getFirstSequence(generation) - 1n);
 }

@@ -1,9 +1,7 @@
 import { distantFuture, distantPast, type Duration, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
-import { BranchPoll } from "./branch_poll.js";
 import type { Action, RelayId, Route } from "./event.js";
 import { FeedState } from "./feeds.js";
-import { HeldOutput, holdAction } from "./held_output.js";
 import type { Timing } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { LossState } from "./loss.js";
@@ -31,8 +29,6 @@ export class Core {
   start = new StartState();
   order = new OrderState();
   readonly feeds = new FeedState();
-  readonly branchPoll = new BranchPoll();
-  heldOutput = new HeldOutput();
   loss: LossState;
 
   now = distantPast;
@@ -60,7 +56,7 @@ export class Core {
 
   /** The last message that was delivered or reported lost. */
   get head(): Sequence {
-    return this.order.head.sequence;
+    return this.order.head;
   }
 
   /** Requires a route with a relay. */
@@ -87,12 +83,6 @@ export class Core {
   }
 
   emitAction(action: Action): void {
-    const resumedSequence = this.config.mode.after;
-    if (resumedSequence !== undefined && "mode" in action) action.mode = { ...action.mode, resumedSequence };
-    if (!holdAction(this, action)) this.appendAction(action);
-  }
-
-  appendAction(action: Action): void {
     if (this.reportedGap.admitAction(action)) this.actions.push(action);
   }
 

@@ -2,25 +2,23 @@
 // It reads no clock and opens no socket.
 
 import { distantFuture, type Time } from "../time.js";
-import { isRevokedBy } from "../wire/header.js";
-import { acceptBranches, checkBranches } from "./branch.js";
-import { closeBranchPoll, handleBranchPollEvent, maintainBranchPoll, restartBranchPollTimer } from "./branch_poll.js";
+import { emptyHeader } from "../wire/header.js";
+import { getGeneration, getMaxGeneration } from "../wire/sequence.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
 import { promoteResumedBackup } from "./detached_backlog.js";
 import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
 import { type Action, ActionKind, type Event, EventKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { maintainFeeds, updatePrimaryHealth } from "./feeds.js";
-import { maintainHeldOutput } from "./held_output.js";
 import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
-import { acceptEvent } from "./order.js";
+import { acceptEvent, requestHigherRun } from "./order.js";
 import { admitLinkEvent } from "./outdated_feed.js";
 import { updateRedundancy } from "./redundancy.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { closeExcessBackups } from "./search.js";
-import { considerStart, maintainStart, rewindToRun } from "./start.js";
+import { considerStart, maintainStart } from "./start.js";
 import type { Core } from "./state.js";
 
 /** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
@@ -42,10 +40,12 @@ function handleEvent(core: Core, event: Event): void {
     case EventKind.Link: {
       const departed = core.departed.get(event.relay);
       const relay = core.relays.find(({ id }) => id === event.relay);
-      const admitted = admitLinkEvent(core, departed ?? relay, event.link);
+      let admitted = admitLinkEvent(core, departed ?? relay, event.link);
       if (!admitted) return;
-      if ("header" in admitted && isRevokedBy(core.order.latest, admitted.header)) return rewindToRun(core, admitted.header);
-      if (relay && relay === core.branchPoll.relay) return handleBranchPollEvent(core, relay, admitted);
+      // No later run could number above such a frame. This host's clock may be the cause.
+      if ("header" in admitted && getGeneration(admitted.header.firstSequence) > getMaxGeneration(core.now + core.timing.clockOffset)) {
+        admitted = { kind: LinkEventKind.Closed, header: emptyHeader, isUnassigned: false };
+      }
       return departed ? handleDepartedEvent(core, departed, admitted) : handleLinkEvent(core, relay, admitted);
     }
     case EventKind.Pause:
@@ -75,7 +75,6 @@ function reconcileLinks(core: Core): void {
     } else {
       maintainFeeds(core);
       closeExcessBackups(core);
-      maintainBranchPoll(core);
     }
     maintainRepairs(core);
     closeIdleBackups(core);
@@ -85,8 +84,6 @@ function reconcileLinks(core: Core): void {
   for (const { link } of core.relays) {
     if (link) core.wakeAt = Math.min(core.wakeAt, link.getWakeTime());
   }
-  checkBranches(core);
-  maintainHeldOutput(core);
   if (maintainDrain(core)) endSubscription(core);
 }
 
@@ -101,10 +98,10 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isPrimary) recordPrimaryFault(core, event, fault);
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
-  acceptBranches(core, relay, event);
   recordRepairProgress(core, relay, event, isFirstCopy);
   promoteResumedBackup(core, relay);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
+  if (event.kind === LinkEventKind.Frame) requestHigherRun(core, relay, event.header);
   if (fault !== Fault.Disconnected) return;
   if (recordEnd(core, relay, event)) closeLink(core, relay);
   else failLink(core, relay);
@@ -112,7 +109,6 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
 
 function resumeReading(core: Core): void {
   core.isPaused = false;
-  restartBranchPollTimer(core);
   core.extendDrain();
   for (const { link, repair } of [...core.relays, ...core.departed.values()]) {
     if (!link) continue;
@@ -124,7 +120,6 @@ function resumeReading(core: Core): void {
 function endSubscription(core: Core): void {
   for (const relay of core.relays) closeLink(core, relay);
   closeDepartedLinks(core);
-  closeBranchPoll(core);
   emitClaim(core);
   core.emitAction({ kind: ActionKind.End });
   core.hasEnded = true;

@@ -1,18 +1,10 @@
 import { type LinkEvent, LinkEventKind } from "../core/link_event.js";
 import { GapSchema, PongSchema, RepairDataSchema, RepairEndSchema, StatusSchema, SubscribeAckSchema } from "../generated/streamjury/v1/stream_pb.js";
 import { decodeControl, type Frame, FrameType, getFrameType, InvalidFrameError, splitFrame } from "../wire/frame.js";
-import { emptyHeader, type Header } from "../wire/header.js";
+import { emptyHeader } from "../wire/header.js";
 import type { Verifier } from "../wire/verifier.js";
 import { convertToError } from "./errors.js";
 
-/** The branches that a relay keeps, and its highest run. */
-const maxProofCount = 17;
-
-/** Omits an invalid proof without a fault, because the relay's view of the publisher key may differ. */
-export async function verifyProofs(verifier: Verifier, proofs: Uint8Array[]): Promise<Header[]> {
-  const headers = await Promise.all(proofs.slice(0, maxProofCount).map((proof) => verifier.verifyBranch(proof)));
-  return headers.filter(({ runId }) => runId !== 0n);
-}
 
 export function createInvalidEvent(cause: unknown): LinkEvent {
   return { kind: LinkEventKind.Invalid, error: convertToError(cause) };
@@ -38,8 +30,8 @@ export async function decodeEvents(frame: Frame, verifier: Verifier, isUnauthent
       return [{ kind: LinkEventKind.Gap, after: afterSequence, until: untilSequence }];
     }
     case FrameType.Status: {
-      const { stalled, branchProof } = decodeControl(frame, StatusSchema);
-      return [{ kind: LinkEventKind.Status, isStalled: stalled, branches: await verifyProofs(verifier, [branchProof]) }];
+      const { stalled } = decodeControl(frame, StatusSchema);
+      return [{ kind: LinkEventKind.Status, isStalled: stalled }];
     }
     case FrameType.Pong:
       return [{ kind: LinkEventKind.Pong, head: decodeControl(frame, PongSchema).head }];
@@ -50,10 +42,8 @@ export async function decodeEvents(frame: Frame, verifier: Verifier, isUnauthent
 
 /** An invalid head proof counts as an absent one, followed by an invalid frame. */
 async function decodeAck(frame: Frame, verifier: Verifier, isUnauthenticated: boolean): Promise<LinkEvent[]> {
-  const { headProof, afterSequence, headRestored, stalled, branchProofs, afterProof } = decodeControl(frame, SubscribeAckSchema);
-  const branches = await verifyProofs(verifier, branchProofs);
-  const afterBatch = afterProof.length > 0 ? await verifier.verifyProof(afterProof).catch(() => undefined) : undefined;
-  const ack = { kind: LinkEventKind.Ack, header: emptyHeader, after: afterSequence, isStalled: stalled, isRestored: headRestored, isUnauthenticated, branches, afterBatch } as const;
+  const { headProof, afterSequence, headRestored, stalled } = decodeControl(frame, SubscribeAckSchema);
+  const ack = { kind: LinkEventKind.Ack, header: emptyHeader, after: afterSequence, isStalled: stalled, isRestored: headRestored, isUnauthenticated } as const;
   try {
     return [{ ...ack, header: await verifier.verifyProof(headProof) }];
   } catch (cause) {

@@ -75,7 +75,7 @@ export class DeliveryQueue {
       const publishedAtMs = header.publishedAtMicros / millisecond;
       return messages.filter(isSelected).map((message) => ({ kind: "message", ...message, publishedAt: new Date(publishedAtMs), relayId: relay }));
     } catch (cause) {
-      const through = getHead(header).sequence;
+      const through = getHead(header);
       return [{ kind: "gap", after: getHigher(after, header.firstSequence - 1n), through, isUncertain: false, cause: convertToError(cause) }];
     }
   }

@@ -1,9 +1,7 @@
 import type { AccessError, Gap, Message, State, Statistics, Status } from "../api.js";
-import { type Frame } from "../wire/frame.js";
-import { getGeneration } from "../wire/sequence.js";
 import { type Action, ActionKind, type Event, EventKind, type RelayId } from "../core/event.js";
 import { Fault } from "../core/fault.js";
-import { type LinkEvent, type Mode, LinkEventKind } from "../core/link_event.js";
+import { type LinkEvent, type Mode } from "../core/link_event.js";
 import { getService } from "../core/loss.js";
 import type { Service } from "../core/loss_policy.js";
 import { Core } from "../core/state.js";
@@ -41,7 +39,6 @@ export class Driver {
   private readonly lastTickets = new Map<RelayId, Ticket>();
   /** Has the endpoints of the relays that the latest route has removed. */
   private replacedGrant: Grant | undefined;
-  private highestRun: { generation: bigint; frame: Frame } | undefined;
   private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
   /** Notified after each event. */
   private readonly changed = new Condition();
@@ -160,16 +157,16 @@ export class Driver {
   private handleGrant(grant: Grant, closure: AccessError | undefined): void {
     this.counters.grantCount++;
     this.refusal = closure;
-    const route = { ...grant.createCoreRoute(this.settings.disableReceipts ?? false), isFinal: closure !== undefined && !grant.message.stale };
+    const route = grant.createCoreRoute(this.settings.disableReceipts ?? false);
     if (route.hasNewPublisherKey) {
-      this.highestRun = undefined;
       for (const link of this.links.values()) this.linksWithReplacedKey.add(link);
     }
     if (route.relays.length === 0) {
       this.linkError = new Error("no relay is assigned to the stream");
       this.keeper.refreshGrant("urgent");
     }
-    if (!closure || route.isFinal || route.hasNewKeys || grant.hasNewRelays) this.handleEvent({ kind: EventKind.Route, route }); // Any other route would restart the drain.
+    if (!closure || route.lastRun || route.hasNewKeys || grant.hasNewRelays) this.handleEvent({ kind: EventKind.Route, route }); // Any other route would restart the drain.
+    if (route.lastRun?.hasEnd === false) this.keeper.refreshGrant("urgent"); // A running publisher records its end when it learns of the closure.
     if (closure) this.handleEvent({ kind: EventKind.StreamClosed });
   }
 
@@ -227,7 +224,7 @@ export class Driver {
         this.counters.byteCount += action.frame.length;
         return this.queue.addEntry({ ...action, decrypter: this.keeper.credentials.grant.decrypters.get(action.header.keyId) });
       case ActionKind.Gap:
-        return this.queue.addEntry({ kind: "gap", after: action.after, through: action.until, isUncertain: action.isUncertain, ...(action.isRewind && { isRewind: true }) });
+        return this.queue.addEntry({ kind: "gap", after: action.after, through: action.until, isUncertain: action.isUncertain });
       case ActionKind.Fault:
         return this.handleFault(action.relay, action.fault, cause);
       case ActionKind.Claim:
@@ -251,7 +248,6 @@ export class Driver {
       key: this.key,
       mode,
       isRedundant,
-      runFrame: this.highestRun?.frame,
       handleEvent: (event) => this.handleLinkEvent(relayId, link, event),
       answerProbe: async (nonce) =>
         this.settings.disableReceipts ? undefined : this.receipts.signProbeAnswer(this.createStatement(relayId, getService(this.core, relayId)), nonce),
@@ -263,10 +259,6 @@ export class Driver {
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
     const hasCurrentKey = !this.linksWithReplacedKey.has(source);
-    if (event.kind === LinkEventKind.Frame && hasCurrentKey && !event.header.hasReplacedKey) {
-      const generation = getGeneration(event.header.firstSequence);
-      if (generation > (this.highestRun?.generation ?? 0n)) this.highestRun = { generation, frame: event.frame.slice() };
-    }
     if ("header" in event && hasCurrentKey && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
     if (this.links.get(relay) === source) this.handleEvent({ kind: EventKind.Link, relay, link: event });

@@ -11,8 +11,6 @@ import { getPositionOrder } from "../wire/relay_order.js";
 import { createStream, encodeTicket, type Stream } from "../wire/ticket.js";
 import { Verifier } from "../wire/verifier.js";
 
-/** Bounds the publisher keys before the previous one that verify branch proofs. */
-const maxEarlierKeyCount = 4;
 
 /** An issuer's well-formed grant, with its times on the monotonic clock. */
 export class Grant {
@@ -28,8 +26,6 @@ export class Grant {
   /** By payload key ID. */
   readonly decrypters = new Map<bigint, Decrypter>();
   readonly hasNewRelays: boolean;
-  /** The publisher keys that were replaced during the subscription, oldest first. The thief of an older one could give every later subscription a gap. */
-  private readonly replacedKeys: Uint8Array[];
   private readonly hasNewKeys: boolean;
   private readonly hasNewPublisherKey: boolean;
 
@@ -48,17 +44,12 @@ export class Grant {
     this.reserveAt = convertTime((message.renewAtMs + ticket.expiresAtMs) / 2n);
     this.expiresAt = convertTime((message.reserveTicket ?? ticket).expiresAtMs);
 
-    const isNew = (name: "publisherKey" | "previousPublisherKey" | "serviceKey") => previous !== undefined && !areBytesEqual(route[name], previous.route[name]);
+    const isNew = (name: "publisherKey" | "serviceKey") => previous !== undefined && !areBytesEqual(route[name], previous.route[name]);
     this.hasNewPublisherKey = isNew("publisherKey");
-    const needsNewVerifier = this.hasNewPublisherKey || isNew("previousPublisherKey");
+    const needsNewVerifier = this.hasNewPublisherKey || (previous !== undefined && route.formerPublishers.at(-1)?.lastGeneration !== previous.route.formerPublishers.at(-1)?.lastGeneration);
     this.hasNewKeys = needsNewVerifier || isNew("serviceKey");
     this.hasNewRelays = route.relays.length !== previous?.route.relays.length || route.relays.some((relay, position) => !equals(RelayEndpointSchema, relay, previous.route.relays[position]!));
-    this.replacedKeys = previous?.replacedKeys ?? [];
-    if (previous && this.hasNewPublisherKey) {
-      const unseenKeys = areBytesEqual(route.previousPublisherKey, previous.route.publisherKey) ? [] : [route.previousPublisherKey];
-      this.replacedKeys = [...this.replacedKeys, previous.route.publisherKey, ...unseenKeys].slice(-maxEarlierKeyCount - 1);
-    }
-    this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey, this.replacedKeys.slice(0, -1));
+    this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.formerPublishers);
 
     // The issuer may no longer have the keys of a replaced secret, so they stay for the hours that this grant covers.
     const hours = new Set(message.payloadKeys.map(({ id }) => getKeyHour(id)));
@@ -106,6 +97,7 @@ export class Grant {
 
   createCoreRoute(disableReceipts: boolean): Route {
     const { route, message, epochLength, clockOffset } = this;
+    const end = route.lastRun?.end;
     return {
       timing: { epochLength, clockOffset, deadline: Number(route.deadlineMs) * millisecond, declaredRate: route.declaredMessagesPerS },
       relays: getPositionOrder(this.ticket.slot, route.relays.length)
@@ -115,6 +107,7 @@ export class Grant {
       mayReport: message.reportRight !== undefined && !disableReceipts,
       hasNewKeys: this.hasNewKeys,
       hasNewPublisherKey: this.hasNewPublisherKey,
+      lastRun: route.lastRun && { runId: route.lastRun.id, hasEnd: end !== undefined, lastSequence: end?.lastSequence ?? 0n, uncertainBefore: end?.uncertainBefore ?? 0n },
     };
   }
 }

@@ -18,7 +18,7 @@ import type { Settings } from "./options.js";
 import { isOlderRoute, replaceOutdatedRoute } from "./route_age.js";
 import { authenticateGrant, createTrust, type Trust } from "./trust.js";
 
-const wireVersion = 2;
+const wireVersion = 3;
 /** Covers a handshake and a request on a slow path. */
 const requestTimeoutMs = 5000;
 /** Bounds the other issuers that are asked after a denial or a stale grant. An expired token, or an outage of the ledger, gives the same answer at all of them. */

@@ -8,9 +8,8 @@ import { emptyHeader } from "../wire/header.js";
 import type { SubscriberKey } from "../wire/identity.js";
 import type { Sequence } from "../wire/sequence.js";
 import { encodeProof } from "../wire/ticket.js";
-import { createHeadProof } from "../wire/verifier.js";
 import { getTime } from "./clock.js";
-import { createInvalidEvent, decodeEvents, verifyProofs } from "./decode_event.js";
+import { createInvalidEvent, decodeEvents } from "./decode_event.js";
 import { convertToError } from "./errors.js";
 import { FrameReader } from "./frame_reader.js";
 import type { Grant } from "./grant.js";
@@ -30,8 +29,6 @@ export interface RelayLinkConfig {
   key: SubscriberKey;
   mode: Mode;
   isRedundant: boolean;
-  /** A verified frame of the highest run so far. A restarted relay learns from it which publishers are superseded. */
-  runFrame: Frame | undefined;
   /** Receives the events in order, and Closed last. The link stops reading while the promise is pending. */
   handleEvent: (event: LinkEvent) => Promise<void>;
   answerProbe: (nonce: Uint8Array) => Promise<Receipt | undefined>;
@@ -60,8 +57,8 @@ export class RelayLink {
     this.readConnection().catch((cause) => this.emitEvents(this.describeFailure(convertToError(cause))));
   }
 
-  setMode({ start, after, resumedSequence }: Mode): void {
-    this.sendFrame(encodeControl(FrameType.SetMode, control.SetModeSchema, { start, afterSequence: after, resumedSequence }));
+  setMode({ start, after }: Mode): void {
+    this.sendFrame(encodeControl(FrameType.SetMode, control.SetModeSchema, { start, afterSequence: after }));
   }
 
   sendPing(): void {
@@ -126,12 +123,11 @@ export class RelayLink {
   }
 
   private async encodeSubscribe(challenge: Frame): Promise<Frame> {
-    const { relay, grant, ticket, key, mode, runFrame } = this.config;
+    const { relay, grant, ticket, key, mode } = this.config;
     const { binding } = decodeControl(challenge, control.ChallengeSchema);
     if (binding.length !== bindingSize) throw new Error(`challenge has ${binding.length} bytes, expected ${bindingSize}`);
     const proof = await key.signBytes(encodeProof(grant.stream, relay.nodeKey, binding));
-    const headProof = runFrame ? await createHeadProof(runFrame) : new Uint8Array();
-    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, headProof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after, resumedSequence: mode.resumedSequence } });
+    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after } });
   }
 
   private async handleFrame(frame: Frame): Promise<LinkEvent[]> {
@@ -160,9 +156,7 @@ export class RelayLink {
     const close = error instanceof CloseError ? error.close : undefined;
     const header = close && (await this.config.grant.verifier.verifyProof(close.headProof).catch(() => undefined));
     const isUnassigned = close?.code === control.CloseCode.NOT_ASSIGNED;
-    const isFinal = isUnassigned && header !== undefined && !close.headUncertain;
-    const branches = await verifyProofs(this.config.grant.verifier, close?.branchProofs ?? []);
-    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned, isFinal, maxRelayCount: close?.maxRelayCount, branches };
+    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned };
     return this.isAccepted && error instanceof InvalidFrameError ? [createInvalidEvent(error), closed] : [closed];
   }
 

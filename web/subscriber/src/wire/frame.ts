@@ -4,7 +4,7 @@ import { create, type DescMessage, fromBinary, type MessageInitShape, type Messa
 import { type Bytes, concatenateBytes, createView, encodeInteger } from "./bytes.js";
 
 /** The WebSocket subprotocol. */
-export const protocolName = "streamjury.2";
+export const protocolName = "streamjury.3";
 export const frameHeaderSize = 4;
 export const maxBatchSize = 32 << 10;
 export const maxPendingRepairs = 64;

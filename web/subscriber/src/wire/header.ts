@@ -1,6 +1,6 @@
 import { createView } from "./bytes.js";
 import { type Frame, frameHeaderSize, FrameType, getFrameType, InvalidFrameError, maxBatchSize } from "./frame.js";
-import { createPosition, generationLimit, getFirstSequence, getGeneration, getIndexInRun, maxRunLength, minGeneration, type Position, type Sequence } from "./sequence.js";
+import { generationLimit, getGeneration, getIndexInRun, maxRunLength, minGeneration, type Sequence } from "./sequence.js";
 
 // A signed frame has a signature, these big-endian fields and, in a Batch, the ciphertext.
 export const streamOffset = frameHeaderSize + 64;
@@ -9,28 +9,25 @@ const batchNumberOffset = runIdOffset + 8;
 const firstSequenceOffset = batchNumberOffset + 4;
 const messageCountOffset = firstSequenceOffset + 8;
 const previousOffset = messageCountOffset + 2;
-const previousRunIdOffset = previousOffset + 8;
-const flagsOffset = previousRunIdOffset + 8;
+const uncertaintyOffset = previousOffset + 8;
+const flagsOffset = uncertaintyOffset + 8;
 const timeOffset = flagsOffset + 1;
 const keyIdOffset = timeOffset + 8;
 export const ciphertextOffset = keyIdOffset + 8;
 
 export const messageOverhead = 3;
 const tagSize = 16;
-const previousUncertainFlag = 1;
-const claimKeyId = 1n;
-/** The first byte of a heartbeat's key ID is a relay count for the relays. */
-const statementBitCount = 56;
-/** The upper half of the ID of a minority run. */
-const minorityPrefix = 0xffff_ffffn;
-const goldenRatioMultiplier = 0x9e37_79b9_7f4a_7c15n;
+const overlappingFlag = 1;
+const provisionalFlag = 2;
 
 /** The clear, signed part of a Batch, Heartbeat or RunEnd. The last two are batches without messages. */
 export interface Header {
   readonly type: FrameType;
-  /** An earlier run did not end cleanly, so messages above previous may exist. */
-  readonly isPreviousUncertain: boolean;
-  /** Not encoded. A Verifier sets it when the stream's previous publisher key signed the frame. */
+  /** An earlier run may still get new messages confirmed. */
+  readonly isOverlapping: boolean;
+  /** The ledger has not registered the generation, which another run may therefore use too. */
+  readonly isProvisional: boolean;
+  /** Not encoded. A Verifier sets it when a former publisher key signed the frame. */
   readonly hasReplacedKey?: boolean;
   readonly stream: number;
   readonly runId: bigint;
@@ -38,7 +35,9 @@ export interface Header {
   readonly firstSequence: Sequence;
   readonly messageCount: number;
   /** The last message before this frame that the publisher knows of. */
-  readonly previous: Position;
+  readonly previous: Sequence;
+  /** Unless 0, runs below this generation may have messages above previous. */
+  readonly uncertainBefore: bigint;
   /** Network time in Unix microseconds. */
   readonly publishedAtMicros: number;
   readonly keyId: bigint;
@@ -47,13 +46,15 @@ export interface Header {
 /** Stands for the absence of a signed frame, and precedes every other Header. */
 export const emptyHeader: Header = {
   type: FrameType.None,
-  isPreviousUncertain: false,
+  isOverlapping: false,
+  isProvisional: false,
   stream: 0,
   runId: 0n,
   batchNumber: 0,
   firstSequence: 0n,
   messageCount: 0,
-  previous: createPosition(0n),
+  previous: 0n,
+  uncertainBefore: 0n,
   publishedAtMicros: 0,
   keyId: 0n,
 };
@@ -63,26 +64,8 @@ export function getNextSequence(header: Header): Sequence {
 }
 
 /** Returns the stream's last message as of the frame. */
-export function getHead(header: Header): Position {
-  return header.messageCount === 0 ? header.previous : { sequence: getNextSequence(header) - 1n, runId: header.runId };
-}
-
-/** Reports whether the frame was signed before a majority of the relays had left every earlier run. */
-export function isClaim(header: Header): boolean {
-  return header.type === FrameType.Heartbeat && BigInt.asUintN(statementBitCount, header.keyId) === claimKeyId;
-}
-
-/** Reports whether the frame's run started without a majority of the relays, which may still confirm an earlier run. */
-export function isMinorityRun(header: Pick<Header, "runId">): boolean {
-  return header.runId >> 32n === minorityPrefix;
-}
-
-/** Returns the sequence number below which messages above previous may exist. The run ID of previous can hold its generation, masked. */
-export function getUncertaintyEnd({ isPreviousUncertain, previous, runId, firstSequence }: Header): Sequence {
-  if (!isPreviousUncertain) return firstSequence;
-  const generation = getGeneration(firstSequence);
-  const end = previous.runId ^ BigInt.asUintN(64, (runId + generation) * goldenRatioMultiplier);
-  return end > getGeneration(previous.sequence) && end < generation ? getFirstSequence(end) : firstSequence;
+export function getHead(header: Header): Sequence {
+  return header.messageCount === 0 ? header.previous : getNextSequence(header) - 1n;
 }
 
 export function isSameRun(first: Header, second: Header): boolean {
@@ -94,24 +77,15 @@ export function isAfter(header: Header, other: Header): boolean {
   return (getNextSequence(header) - getNextSequence(other) || header.type - other.type || header.publishedAtMicros - other.publishedAtMicros) > 0;
 }
 
-/** Reports whether a replaced key signed other in a generation that is not below the one in which the current key signed header. */
-export function isRevokedBy(other: Header, header: Header): boolean {
-  if (!other.hasReplacedKey || header.hasReplacedKey || header.runId === 0n) return false;
-  return !isSameRun(header, other) && getGeneration(header.firstSequence) <= getGeneration(other.firstSequence);
-}
-
 /** With "missing" the receiver lacks messages in (head, previous]; with "uncertain" it may lack some that it cannot name. */
 export type Continuity = "stale" | "contiguous" | "missing" | "uncertain";
 
 /** Compares a frame with head, the last message that a receiver has. */
-export function classifyHeader(header: Header, head: Position): Continuity {
-  const classifyRun = (expected: bigint) => (head.runId === 0n || head.runId === expected ? "contiguous" : "uncertain");
-  if (head.sequence >= getNextSequence(header) || (header.messageCount > 0 && head.sequence === getHead(header).sequence)) return "stale";
-  if (head.sequence >= header.firstSequence) return classifyRun(header.runId);
-  if (head.sequence < header.previous.sequence) return "missing";
-  if (head.sequence === 0n) return "contiguous";
-  if (head.sequence > header.previous.sequence || header.isPreviousUncertain) return "uncertain";
-  return classifyRun(header.previous.runId);
+export function classifyHeader(header: Header, head: Sequence): Continuity {
+  if (head >= getNextSequence(header) || (header.messageCount > 0 && head === getHead(header))) return "stale";
+  if (head >= header.firstSequence) return "contiguous";
+  if (head < header.previous) return "missing";
+  return head > header.previous || header.uncertainBefore !== 0n ? "uncertain" : "contiguous";
 }
 
 /** Decodes a signed frame without verifying its signature. */
@@ -133,27 +107,29 @@ export function decodeFields(frame: Frame): Header {
   const flags = view.getUint8(flagsOffset);
   const header: Header = {
     type,
-    isPreviousUncertain: flags === previousUncertainFlag,
+    isOverlapping: (flags & overlappingFlag) !== 0,
+    isProvisional: (flags & provisionalFlag) !== 0,
     stream: view.getUint32(streamOffset),
     runId: view.getBigUint64(runIdOffset),
     batchNumber: view.getUint32(batchNumberOffset),
     firstSequence: view.getBigUint64(firstSequenceOffset),
     messageCount: view.getUint16(messageCountOffset),
-    previous: { sequence: view.getBigUint64(previousOffset), runId: view.getBigUint64(previousRunIdOffset) },
+    previous: view.getBigUint64(previousOffset),
+    uncertainBefore: view.getBigUint64(uncertaintyOffset),
     publishedAtMicros: Number(view.getBigInt64(timeOffset)),
     keyId: view.getBigUint64(keyIdOffset),
   };
-  if (flags > previousUncertainFlag || !isConsistent(header)) {
+  if (flags > (overlappingFlag | provisionalFlag) || !isConsistent(header)) {
     throw new InvalidFrameError(`inconsistent header: batch ${header.batchNumber}, first sequence ${header.firstSequence}, flags ${flags}`);
   }
   return header;
 }
 
-function isConsistent({ type, isPreviousUncertain, runId, batchNumber, firstSequence, messageCount, previous }: Header): boolean {
+function isConsistent({ type, uncertainBefore, runId, batchNumber, firstSequence, messageCount, previous }: Header): boolean {
   const generation = getGeneration(firstSequence);
   const index = getIndexInRun(firstSequence);
   if (generation < minGeneration || generation >= generationLimit || runId === 0n || (type === FrameType.Batch) !== messageCount > 0) return false;
   if (batchNumber === 0 || batchNumber > index || index - 1n + BigInt(messageCount) > maxRunLength) return false;
-  if (batchNumber === 1) return index === 1n && getGeneration(previous.sequence) < generation;
-  return previous.sequence === firstSequence - 1n && previous.runId === runId && !isPreviousUncertain;
+  if (batchNumber === 1) return index === 1n && getGeneration(previous) < generation && uncertainBefore <= generation;
+  return previous === firstSequence - 1n && uncertainBefore === 0n;
 }

@@ -2,21 +2,12 @@
 export type Sequence = bigint;
 
 const indexBits = 26n;
+const microsPerGeneration = 62_500;
 
 export const maxRunLength = (1n << indexBits) - 2n;
 export const minGeneration = 1n << (53n - indexBits);
 export const generationLimit = 1n << (63n - indexBits);
 export const maxSequence: Sequence = (1n << 63n) - 1n;
-
-/** Identifies a message. A runId of 0 means that the run is unknown. */
-export interface Position {
-  readonly sequence: Sequence;
-  readonly runId: bigint;
-}
-
-export function createPosition(sequence: Sequence): Position {
-  return { sequence, runId: 0n };
-}
 
 export function getGeneration(sequence: Sequence): bigint {
   return sequence >> indexBits;
@@ -24,6 +15,15 @@ export function getGeneration(sequence: Sequence): bigint {
 
 export function getFirstSequence(generation: bigint): Sequence {
   return (generation << indexBits) + 1n;
+}
+
+export function getLastSequence(generation: bigint): Sequence {
+  return ((generation + 1n) << indexBits) - 1n;
+}
+
+/** Returns the highest generation that a receiver accepts at a network time in Unix microseconds: a minute ahead. */
+export function getMaxGeneration(networkTimeMicros: number): bigint {
+  return getHigher(minGeneration, BigInt(Math.floor((networkTimeMicros + 60e6) / microsPerGeneration)));
 }
 
 export function getIndexInRun(sequence: Sequence): bigint {

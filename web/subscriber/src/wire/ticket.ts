@@ -28,8 +28,18 @@ export function encodeTicket(stream: Stream, ticket: Ticket): Bytes {
 }
 
 export function encodeGrantKeys(stream: Stream, ticket: Ticket, timeMs: bigint, route: StreamRoute): Bytes {
-  const keys = [route.publisherKey, route.previousPublisherKey, route.sponsorKey, route.serviceKeyEndorsement];
-  return encodeWithTicket("grant-keys", stream, ticket, [encodeInteger(timeMs, 8), ...keys.flatMap((key) => [encodeInteger(key.length, 4), key])]);
+  const encodeKey = (key: Uint8Array) => [encodeInteger(key.length, 4), key];
+  const end = route.lastRun?.end;
+  return encodeWithTicket("grant-keys.3", stream, ticket, [
+    encodeInteger(timeMs, 8),
+    ...[route.publisherKey, route.sponsorKey, route.serviceKeyEndorsement].flatMap(encodeKey),
+    encodeInteger(route.formerPublishers.length, 4),
+    ...route.formerPublishers.flatMap(({ key, lastGeneration }) => [...encodeKey(key), encodeInteger(lastGeneration, 8)]),
+    encodeInteger(route.lastRun?.id ?? 0n, 8),
+    Uint8Array.of(end ? 1 : 0),
+    encodeInteger(end?.lastSequence ?? 0n, 8),
+    encodeInteger(end?.uncertainBefore ?? 0n, 8),
+  ]);
 }
 
 export function encodeProof(stream: Stream, relayKey: Uint8Array, binding: Uint8Array): Bytes {

@@ -4,13 +4,15 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { FormerPublisher, Run } from "./runs_pb.js";
+import { file_streamjury_v1_runs } from "./runs_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file streamjury/v1/records.proto.
  */
 export const file_streamjury_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0i9AMKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDRIsCgprZXlfY2hhbmdlGBEgASgLMhguc3RyZWFtanVyeS52MS5LZXlDaGFuZ2USHgoWZWFybGllcl9wdWJsaXNoZXJfa2V5cxgSIAMoDCIrCglLZXlDaGFuZ2USDwoHdGltZV9tcxgBIAEoAxINCgVyb3VuZBgCIAEoBEIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0i1QQKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDRIsCgprZXlfY2hhbmdlGBEgASgLMhguc3RyZWFtanVyeS52MS5LZXlDaGFuZ2USHgoWZWFybGllcl9wdWJsaXNoZXJfa2V5cxgSIAMoDBI5ChFmb3JtZXJfcHVibGlzaGVycxg8IAMoCzIeLnN0cmVhbWp1cnkudjEuRm9ybWVyUHVibGlzaGVyEiQKCGxhc3RfcnVuGD0gASgLMhIuc3RyZWFtanVyeS52MS5SdW4iKwoJS2V5Q2hhbmdlEg8KB3RpbWVfbXMYASABKAMSDQoFcm91bmQYAiABKARCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_runs]);
 
 /**
  * RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
@@ -164,6 +166,20 @@ export type StreamRoute = Message<"streamjury.v1.StreamRoute"> & {
    * @generated from field: repeated bytes earlier_publisher_keys = 18;
    */
   earlierPublisherKeys: Uint8Array[];
+
+  /**
+   * Rules 4. The last 8 replaced publisher keys, oldest first. publisher_key verifies only the generations above theirs.
+   *
+   * @generated from field: repeated streamjury.v1.FormerPublisher former_publishers = 60;
+   */
+  formerPublishers: FormerPublisher[];
+
+  /**
+   * Rules 4, only in the last route of a closed stream: its last run. A stream without any has an empty end.
+   *
+   * @generated from field: streamjury.v1.Run last_run = 61;
+   */
+  lastRun?: Run | undefined;
 };
 
 /**

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/stream.proto.
  */
 export const file_streamjury_v1_stream: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSIcCglDaGFsbGVuZ2USDwoHYmluZGluZxgBIAEoDCKOAQoJU3Vic2NyaWJlEiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg0KBXByb29mGAIgASgMEiQKBG1vZGUYAyABKAsyFi5zdHJlYW1qdXJ5LnYxLlNldE1vZGUSEgoKaGVhZF9wcm9vZhgEIAEoDBIRCglyZWR1bmRhbnQYBSABKAgiYAoHU2V0TW9kZRIjCgVzdGFydBgBIAEoDjIULnN0cmVhbWp1cnkudjEuU3RhcnQSFgoOYWZ0ZXJfc2VxdWVuY2UYAiABKAQSGAoQcmVzdW1lZF9zZXF1ZW5jZRgDIAEoBCK9AQoMU3Vic2NyaWJlQWNrEgwKBGhlYWQYASABKAQSDwoHc3RhbGxlZBgCIAEoCBISCgpoZWFkX3Byb29mGAMgASgMEhYKDmFmdGVyX3NlcXVlbmNlGAQgASgEEh8KF3NlcnZpY2Vfa2V5X2VuZG9yc2VtZW50GAUgASgMEhUKDWhlYWRfcmVzdG9yZWQYBiABKAgSFQoNYnJhbmNoX3Byb29mcxgHIAMoDBITCgthZnRlcl9wcm9vZhgIIAEoDCIuCgVSZW5ldxIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldCJMCgZSZXBhaXISEgoKcmVxdWVzdF9pZBgBIAEoBBIWCg5hZnRlcl9zZXF1ZW5jZRgCIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgDIAEoBCIvCgpSZXBhaXJEYXRhEhIKCnJlcXVlc3RfaWQYASABKAQSDQoFZnJhbWUYAiABKAwiLQoJUmVwYWlyRW5kEhIKCnJlcXVlc3RfaWQYASABKAQSDAoEaGVhZBgCIAEoBCI1CgNHYXASFgoOYWZ0ZXJfc2VxdWVuY2UYASABKAQSFgoOdW50aWxfc2VxdWVuY2UYAiABKAQiLwoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAgSFAoMYnJhbmNoX3Byb29mGAIgASgMIjsKBFBpbmcSDQoFbm9uY2UYASABKAQSFgoJcmVkdW5kYW50GAIgASgISACIAQFCDAoKX3JlZHVuZGFudCI0CgRQb25nEg0KBW5vbmNlGAEgASgEEgwKBGhlYWQYAiABKAQSDwoHc3RhbGxlZBgDIAEoCCKbAQoFQ2xvc2USJgoEY29kZRgBIAEoDjIYLnN0cmVhbWp1cnkudjEuQ2xvc2VDb2RlEg4KBnJlYXNvbhgCIAEoCRISCgpoZWFkX3Byb29mGAMgASgMEhYKDmhlYWRfdW5jZXJ0YWluGAQgASgIEhUKDWJyYW5jaF9wcm9vZnMYBSADKAwSFwoPbWF4X3JlbGF5X2NvdW50GAYgASgNIjcKBVByb2JlEhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEg0KBW5vbmNlGAMgASgMKlAKBVN0YXJ0Eg0KCVNUQVJUX05FVxAAEg8KC1NUQVJUX0FGVEVSEAESEAoMU1RBUlRfTEFURVNUEAISFQoRU1RBUlRfUkVQQUlSX09OTFkQAyroAgoJQ2xvc2VDb2RlEhoKFkNMT1NFX0NPREVfVU5TUEVDSUZJRUQQABIXChNDTE9TRV9DT0RFX0NPTVBMRVRFEAESGAoUQ0xPU0VfQ09ERV9NQUxGT1JNRUQQAhIbChdDTE9TRV9DT0RFX1VOQVVUSE9SSVpFRBADEh0KGUNMT1NFX0NPREVfVElDS0VUX0VYUElSRUQQBBIbChdDTE9TRV9DT0RFX05PVF9BU1NJR05FRBAGEhoKFkNMT1NFX0NPREVfU0xPV19SRUFERVIQBxIZChVDTE9TRV9DT0RFX09WRVJMT0FERUQQCBIcChhDTE9TRV9DT0RFX1NIVVRUSU5HX0RPV04QCRIXChNDTE9TRV9DT0RFX1JFUExBQ0VEEAsSGAoUQ0xPU0VfQ09ERV9ESVNQTEFDRUQQDBIfChtDTE9TRV9DT0RFX1VQR1JBREVfUkVRVUlSRUQQDSIECAUQBSIECAoQCkIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw", [file_streamjury_v1_ticket]);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSIcCglDaGFsbGVuZ2USDwoHYmluZGluZxgBIAEoDCKAAQoJU3Vic2NyaWJlEiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg0KBXByb29mGAIgASgMEiQKBG1vZGUYAyABKAsyFi5zdHJlYW1qdXJ5LnYxLlNldE1vZGUSEQoJcmVkdW5kYW50GAUgASgISgQIBBAFIkwKB1NldE1vZGUSIwoFc3RhcnQYASABKA4yFC5zdHJlYW1qdXJ5LnYxLlN0YXJ0EhYKDmFmdGVyX3NlcXVlbmNlGAIgASgESgQIAxAEIp0BCgxTdWJzY3JpYmVBY2sSDAoEaGVhZBgBIAEoBBIPCgdzdGFsbGVkGAIgASgIEhIKCmhlYWRfcHJvb2YYAyABKAwSFgoOYWZ0ZXJfc2VxdWVuY2UYBCABKAQSHwoXc2VydmljZV9rZXlfZW5kb3JzZW1lbnQYBSABKAwSFQoNaGVhZF9yZXN0b3JlZBgGIAEoCEoECAcQCEoECAgQCSIuCgVSZW5ldxIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldCJMCgZSZXBhaXISEgoKcmVxdWVzdF9pZBgBIAEoBBIWCg5hZnRlcl9zZXF1ZW5jZRgCIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgDIAEoBCIvCgpSZXBhaXJEYXRhEhIKCnJlcXVlc3RfaWQYASABKAQSDQoFZnJhbWUYAiABKAwiLQoJUmVwYWlyRW5kEhIKCnJlcXVlc3RfaWQYASABKAQSDAoEaGVhZBgCIAEoBCI1CgNHYXASFgoOYWZ0ZXJfc2VxdWVuY2UYASABKAQSFgoOdW50aWxfc2VxdWVuY2UYAiABKAQiHwoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAhKBAgCEAMiOwoEUGluZxINCgVub25jZRgBIAEoBBIWCglyZWR1bmRhbnQYAiABKAhIAIgBAUIMCgpfcmVkdW5kYW50IjQKBFBvbmcSDQoFbm9uY2UYASABKAQSDAoEaGVhZBgCIAEoBBIPCgdzdGFsbGVkGAMgASgIIlkKBUNsb3NlEiYKBGNvZGUYASABKA4yGC5zdHJlYW1qdXJ5LnYxLkNsb3NlQ29kZRIOCgZyZWFzb24YAiABKAkSEgoKaGVhZF9wcm9vZhgDIAEoDEoECAQQByI3CgVQcm9iZRIRCglzdHJlYW1faWQYASABKA0SDAoEc2xvdBgCIAEoBhINCgVub25jZRgDIAEoDCpQCgVTdGFydBINCglTVEFSVF9ORVcQABIPCgtTVEFSVF9BRlRFUhABEhAKDFNUQVJUX0xBVEVTVBACEhUKEVNUQVJUX1JFUEFJUl9PTkxZEAMq6AIKCUNsb3NlQ29kZRIaChZDTE9TRV9DT0RFX1VOU1BFQ0lGSUVEEAASFwoTQ0xPU0VfQ09ERV9DT01QTEVURRABEhgKFENMT1NFX0NPREVfTUFMRk9STUVEEAISGwoXQ0xPU0VfQ09ERV9VTkFVVEhPUklaRUQQAxIdChlDTE9TRV9DT0RFX1RJQ0tFVF9FWFBJUkVEEAQSGwoXQ0xPU0VfQ09ERV9OT1RfQVNTSUdORUQQBhIaChZDTE9TRV9DT0RFX1NMT1dfUkVBREVSEAcSGQoVQ0xPU0VfQ09ERV9PVkVSTE9BREVEEAgSHAoYQ0xPU0VfQ09ERV9TSFVUVElOR19ET1dOEAkSFwoTQ0xPU0VfQ09ERV9SRVBMQUNFRBALEhgKFENMT1NFX0NPREVfRElTUExBQ0VEEAwSHwobQ0xPU0VfQ09ERV9VUEdSQURFX1JFUVVJUkVEEA0iBAgFEAUiBAgKEApCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_ticket]);
 
 /**
  * Challenge is the relay's first frame on a WebSocket connection, where TLS keying material is not available.
@@ -61,14 +61,6 @@ export type Subscribe = Message<"streamjury.v1.Subscribe"> & {
   mode?: SetMode | undefined;
 
   /**
-   * Optional: the head proof of the latest frame that the subscriber has. A restarted relay learns from it which runs
-   * are superseded.
-   *
-   * @generated from field: bytes head_proof = 4;
-   */
-  headProof: Uint8Array;
-
-  /**
    * True when the subscriber has the stream from another relay too. A full relay closes such a connection first.
    *
    * @generated from field: bool redundant = 5;
@@ -102,13 +94,6 @@ export type SetMode = Message<"streamjury.v1.SetMode"> & {
    * @generated from field: uint64 after_sequence = 2;
    */
   afterSequence: bigint;
-
-  /**
-   * The message after which the application has resumed its subscription, or 0. It selects SubscribeAck.after_proof.
-   *
-   * @generated from field: uint64 resumed_sequence = 3;
-   */
-  resumedSequence: bigint;
 };
 
 /**
@@ -165,21 +150,6 @@ export type SubscribeAck = Message<"streamjury.v1.SubscribeAck"> & {
    * @generated from field: bool head_restored = 6;
    */
   headRestored: boolean;
-
-  /**
-   * With START_REPAIR_ONLY or START_AFTER: the proofs that a live feed gets as Status.branch_proof, behind its backlog. At most 16.
-   *
-   * @generated from field: repeated bytes branch_proofs = 7;
-   */
-  branchProofs: Uint8Array[];
-
-  /**
-   * The head proof of the batch that has the message SetMode.resumed_sequence, if the relay retains it. Its publish time
-   * dates the start of a resumed subscription. A subscriber ignores an invalid one.
-   *
-   * @generated from field: bytes after_proof = 8;
-   */
-  afterProof: Uint8Array;
 };
 
 /**
@@ -325,14 +295,6 @@ export type Status = Message<"streamjury.v1.Status"> & {
    * @generated from field: bool stalled = 1;
    */
   stalled: boolean;
-
-  /**
-   * A head proof from a ProofExchange, whose head the relay's log may not include. A Status with it does not state
-   * stalled. A feed that begins with START_AFTER also gets the earlier ones. A subscriber ignores an invalid one.
-   *
-   * @generated from field: bytes branch_proof = 2;
-   */
-  branchProof: Uint8Array;
 };
 
 /**
@@ -422,29 +384,6 @@ export type Close = Message<"streamjury.v1.Close"> & {
    * @generated from field: bytes head_proof = 3;
    */
   headProof: Uint8Array;
-
-  /**
-   * With NOT_ASSIGNED: the relay may have acknowledged messages above head_proof. It is also true if, since the last
-   * publisher, the relay has joined, or the route has shrunk so far that its majority could miss an earlier majority.
-   *
-   * @generated from field: bool head_uncertain = 4;
-   */
-  headUncertain: boolean;
-
-  /**
-   * With NOT_ASSIGNED: the last known frames of the runs that head_proof may not descend from, also after a restart. At most 17.
-   *
-   * @generated from field: repeated bytes branch_proofs = 5;
-   */
-  branchProofs: Uint8Array[];
-
-  /**
-   * With NOT_ASSIGNED: the greatest relay count under which a message above head_proof may have been confirmed, or 0 if unknown.
-   * The relay may have missed the last route, so a subscriber compares this with that route.
-   *
-   * @generated from field: uint32 max_relay_count = 6;
-   */
-  maxRelayCount: number;
 };
 
 /**

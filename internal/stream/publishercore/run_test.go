@@ -1,0 +1,160 @@
+package publishercore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+// Package streamsim checks the runs under faults. These tests pin the documented timing.
+
+func (w *world) getLatest(relay int) wire.Header { return w.relays[relay].log.GetLatest() }
+
+func TestCleanRestartIsQuickAndHasNoGapWithAMinorityDown(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishConfirmed("a")
+	first.closeCleanly()
+	second := w.addPublisher(nil, 0, 1, 2)
+	require.Less(t, w.waitUntil(func() bool { return second.tryPublish("b") == nil }), 50*time.Millisecond)
+	require.NoError(t, second.flushMessages())
+	require.Equal(t, []string{"a", "b"}, w.readStream(0, 0))
+}
+
+func TestSuccessorSubmitsAnEndThatOnlyOneRelayHas(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishConfirmed("a")
+	first.isCutOffFromLedger = true
+	first.disconnectRelays(0, 1, 2, 3)
+	first.End(w.now, errClosed)
+	w.waitUntil(first.IsEndStored)
+	w.publishers = nil
+	w.startConfiguredPublisher(func(config *Config, _ *Route) { config.RunID = 2 }).publishConfirmed("b")
+	require.Equal(t, []string{"a", "b"}, w.readStream(0, 0))
+	require.False(t, w.getLatest(0).IsOverlapping)
+}
+
+func TestTakeoverOverlapsUntilThePredecessorEndsItsRun(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishConfirmed("a")
+	first.disconnectRelays(0, 1, 2, 3, 4)
+	w.startPublisher().publishConfirmed("b")
+	require.True(t, w.getLatest(0).IsOverlapping)
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(0, 0))
+	first.connectRelays(0)
+	require.Less(t, w.waitUntil(func() bool { return !w.getLatest(0).IsOverlapping }), time.Second)
+	require.ErrorIs(t, first.tryPublish("c"), ErrSuperseded)
+}
+
+func TestConfirmationOutlastsTheLedgerForMaxOfflineAndDeliveryForLonger(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.isCutOffFromLedger = true
+	w.now = w.now.Add(runlog.DefaultMaxOffline * 98 / 100)
+	p.publishConfirmed("a")
+	w.now = w.now.Add(runlog.DefaultMaxOffline / 100)
+	p.publishAll("b")
+	require.ErrorContains(t, p.flushMessages(), "max_offline")
+	require.Equal(t, []string{"a", "b"}, w.readStream(0, 0))
+	p.isCutOffFromLedger = false
+	require.NoError(t, p.flushMessages())
+}
+
+func TestProvisionalRunIsDeliveredAtOnceAndConfirmedWithTheLedger(t *testing.T) {
+	w := newWorld(t)
+	isTimeCorroborated := false
+	p := w.addPublisher(func(config *Config, _ *Route) { config.IsTimeCorroborated = func() bool { return isTimeCorroborated } }, 0, 1, 2, 3, 4)
+	p.isCutOffFromLedger = true
+	w.advanceTime(2 * ProgressTimeout)
+	require.ErrorIs(t, p.tryPublish("a"), ErrWouldBlock)
+	isTimeCorroborated = true
+	p.publishAll("a")
+	require.ErrorContains(t, p.flushMessages(), "has not registered")
+	require.True(t, w.getLatest(0).IsProvisional)
+	p.isCutOffFromLedger = false
+	require.NoError(t, p.flushMessages())
+	w.advanceTime(stepDuration)
+	require.False(t, w.getLatest(0).IsProvisional)
+}
+
+func TestStreamFlowsAgainAfterAShortProvisionalRunInAnOutage(t *testing.T) {
+	w := newWorld(t)
+	running := w.startPublisher()
+	running.isCutOffFromLedger = true
+	w.advanceTime(time.Second)
+	short := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	short.isCutOffFromLedger = true
+	short.publishAll("a")
+	short.closeCleanly()
+	w.publishers = w.publishers[:1]
+	w.advanceTime(wire.GetHeartbeatInterval(epochLength) + time.Second)
+	running.publishAll("b")
+	w.advanceTime(time.Second)
+	require.Equal(t, []string{"<uncertain>", "a", "<uncertain>", "b"}, w.readStream(0, 0))
+	running.isCutOffFromLedger = false
+	require.NoError(t, running.flushMessages())
+}
+
+func TestPublisherThatReachedNothingYieldsToALaterOne(t *testing.T) {
+	w := newWorld(t)
+	isolated := w.addPublisher(nil)
+	isolated.isCutOffFromLedger = true
+	w.advanceTime(2 * startMargin)
+	later := w.startPublisher()
+	isolated.isCutOffFromLedger = false
+	isolated.connectRelays(0, 1, 2, 3, 4)
+	w.waitUntil(isolated.IsSuperseded)
+	later.publishConfirmed("a")
+}
+
+func TestFullGenerationContinuesWithoutAGapOrProvisionally(t *testing.T) {
+	w := newWorld(t)
+	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MaxRunLength = 4 })
+	var expected []string
+	for range 10 {
+		p.publishConfirmed("a")
+		require.False(t, w.getLatest(0).IsProvisional)
+		expected = append(expected, "a")
+	}
+	require.Equal(t, expected, w.readStream(0, 0))
+	p.isCutOffFromLedger = true
+	p.publishAll(expected...)
+	require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed)
+	require.True(t, w.getLatest(0).IsProvisional)
+	require.Len(t, w.readStream(0, 0), 20)
+	p.isCutOffFromLedger = false
+	require.NoError(t, p.flushMessages())
+}
+
+func TestFalseCursorsRenumberAtAFallingRate(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	generations := map[wire.Generation]bool{}
+	for range 600 {
+		w.relays[0].log.RecordCursor(p.getGeneration().GetLastSequence(), 1<<50)
+		p.publishConfirmed("a")
+		w.advanceTime(time.Second)
+		generations[p.getGeneration()] = true
+	}
+	require.InDelta(t, 8, len(generations), 1)
+	require.Len(t, w.readStream(1, 0), 600)
+}
+
+func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	forger := wire.NewSigner(wire.SignerConfig{Key: serviceKey, Run: wire.Run{Generation: p.getGeneration() + 1, ID: 9}})
+	frame := forger.SignHeartbeat(w.now)
+	header, err := frame.DecodeHeader()
+	require.NoError(t, err)
+	w.relays[0].receiveFrame(header, frame)
+	p.publishConfirmed("a")
+	w.advanceTime(2 * renumberingDelay)
+	require.Equal(t, header.GetRun().Generation-1, p.getGeneration())
+}

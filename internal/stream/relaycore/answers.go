@@ -1,0 +1,52 @@
+package relaycore
+
+import (
+	"fmt"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+// NewStreamAck returns what the log states to a publisher.
+func (l *Log) NewStreamAck(needsProof bool) *apiv1.StreamAck {
+	ack := &apiv1.StreamAck{Head: uint64(l.head), GapEnd: uint64(l.GetGapEnd())}
+	if needsProof {
+		ack.HeadProof = l.ProveHead()
+	}
+	if l.subscriberCursor > l.head {
+		ack.SubscriberCursor = uint64(l.subscriberCursor)
+	}
+	return ack
+}
+
+// RecordCursor takes the start of a subscriber's feed. It reports whether the publisher must learn of it at once, because it
+// lies in a later generation than the log's.
+func (l *Log) RecordCursor(cursor protocol.Sequence, now protocol.Timestamp) (isUrgent bool) {
+	generation := wire.GetGeneration(cursor)
+	if cursor <= l.subscriberCursor || generation > wire.GetMaxGeneration(now.Time()) {
+		return false
+	}
+	isUrgent = generation > max(l.GetRun().Generation, wire.GetGeneration(l.subscriberCursor))
+	l.subscriberCursor = cursor
+	return isUrgent
+}
+
+// NewSubscribeAck selects the start of a feed, which is its after_sequence. awaitsFill reports whether peers are being asked
+// for the messages above a cursor that precedes the history.
+func (l *Log) NewSubscribeAck(mode *apiv1.SetMode, awaitsFill func(cursor protocol.Sequence) bool) (*apiv1.SubscribeAck, error) {
+	cursor := l.head
+	switch mode.GetStart() {
+	case apiv1.Start_START_NEW, apiv1.Start_START_REPAIR_ONLY:
+	case apiv1.Start_START_AFTER:
+		cursor = max(protocol.Sequence(mode.GetAfterSequence()), l.floor)
+		if oldest := l.GetOldestCursor(); cursor < oldest && !awaitsFill(cursor) {
+			cursor = oldest
+		}
+	case apiv1.Start_START_LATEST:
+		cursor = l.GetLatestCursor()
+	default:
+		return nil, fmt.Errorf("%w: unknown start %d", wire.ErrMalformedFrame, mode.GetStart())
+	}
+	return &apiv1.SubscribeAck{Head: uint64(l.head), HeadProof: l.ProveHead(), AfterSequence: uint64(cursor), HeadRestored: l.frameCount > 0 && !l.isHeadCurrent}, nil
+}
