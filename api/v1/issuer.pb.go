@@ -264,7 +264,7 @@ type Grant struct {
 	// epoch with any loss. It is high where one subscription is a large share of a relay's service.
 	MinReceiptMillionths uint32 `protobuf:"varint,12,opt,name=min_receipt_millionths,json=minReceiptMillionths,proto3" json:"min_receipt_millionths,omitempty"`
 	// For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
-	// and the route's publisher keys, sponsor key and endorsement.
+	// and the route's publisher keys, sponsor key, endorsement and last run.
 	KeysSignature []byte `protobuf:"bytes,13,opt,name=keys_signature,json=keysSignature,proto3" json:"keys_signature,omitempty"`
 	// In a first grant: what a subscription of new messages shows its primary relay before ticket, as an auditor does. It
 	// shows the next one when the stream has advanced by half of the batch_limit.
@@ -272,7 +272,7 @@ type Grant struct {
 	// The ledger's time in the view that the route comes from. It orders two routes even across a restore of the ledger.
 	LedgerTimeMs int64 `protobuf:"varint,15,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
 	// True when the issuer has no contact with the ledger, so that another one may have a newer route. For a closed stream:
-	// true when the route may not be its last, so that its relays cannot prove the end.
+	// true when the route may not be its last.
 	Stale bool `protobuf:"varint,16,opt,name=stale,proto3" json:"stale,omitempty"`
 	// For a closed stream: true when its relays know only the route's previous_service_key, so that the subscriber must go on
 	// showing the tickets that it holds.

@@ -1,0 +1,24 @@
+package streamsim
+
+// Bug is a planted violation of the protocol, at the input of one of the cores. Each must fail some history.
+type Bug string
+
+// The safety bugs lose a confirmed message silently, the next two stop delivery, and the last two cause a needless gap.
+const (
+	LongLease              Bug = "long-lease"
+	LeaseFromReply         Bug = "lease-from-reply"
+	StaleRead              Bug = "stale-read"
+	OnlyPredecessor        Bug = "only-predecessor"
+	LeaseEndFromStaleTime  Bug = "lease-end-from-stale-time"
+	SharedLockID           Bug = "shared-lock-id"
+	CertainEmptyRun        Bug = "certain-empty-run"
+	RestoreAddsNoRun       Bug = "restore-adds-no-run"
+	IgnoredOverlap         Bug = "ignored-overlap"
+	IgnoredUncertainty     Bug = "ignored-uncertainty"
+	IgnoredProvisional     Bug = "ignored-provisional"
+	ClosureIgnoresUnended  Bug = "closure-ignores-unended"
+	NoRenumbering          Bug = "no-renumbering"
+	NoSubscriberCursor     Bug = "no-subscriber-cursor"
+	NoEndFromRelays        Bug = "no-end-from-relays"
+	ReplacedKeyCannotDrain Bug = "replaced-key-cannot-drain"
+)

@@ -1,0 +1,230 @@
+package streamsim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
+)
+
+// closeTimeout is how long an ending publisher goes on.
+const closeTimeout = 2 * publishercore.ProgressTimeout
+
+var errEnded = errors.New("ended")
+
+// host runs one publisher at a time, with a state directory that caches its view.
+type host struct {
+	side      int
+	view      view
+	publisher *publisher
+}
+
+// publisher drives a publishercore.Stream.
+type publisher struct {
+	*world
+	host     *host
+	id       wire.RunID
+	core     *publishercore.Stream
+	timer    timer
+	keyIndex int
+	relays   []protocol.RelayID
+	links    [relayCount]*connection
+	// pending has the messages whose confirmation is undecided.
+	pending                    []*message
+	needsLedger, isLedgerInUse bool
+	lastRead                   publishercore.LedgerRead
+	hasFailed                  bool
+	// endedAt is zero until End.
+	endedAt time.Time
+}
+
+func (w *world) startPublisher(hostIndex int) *publisher {
+	h := &w.hosts[hostIndex]
+	if w.reachesLedger(h.side) {
+		h.view = w.ledger.view
+	}
+	if h.view.log == nil || h.view.isClosed {
+		return nil
+	}
+	p := &publisher{world: w, host: h, id: wire.RunID(len(w.record.keyIndexes) + 1), keyIndex: h.view.keyIndex}
+	key, lockID, clockError := publisherKeys[p.keyIndex], uint64(hostIndex+1), -w.drawDuration(time.Second)
+	maxRunLength := 0
+	if w.Profile != Clean && w.isOneIn(4) {
+		maxRunLength = 8
+	}
+	if w.Bug == SharedLockID {
+		lockID = 1
+	}
+	w.record.keyIndexes[uint64(p.id)], h.publisher = p.keyIndex, p
+	w.trace("host %d starts run %d with key %d", hostIndex, p.id, p.keyIndex)
+	p.core = publishercore.NewStream(w.now, publishercore.Config{
+		Key: key.PrivateKey, RunID: p.id, LockID: lockID, EpochLength: epochLength, Budget: publishercore.NewBudget(1 << 20),
+		Verifier:           wire.NewVerifier(protocol.NetworkID{}, protocol.StreamScope{}, 0, key.Public(), h.view.log.FormerPublishers...),
+		MaxRunLength:       maxRunLength,
+		GetNetworkTime:     func() time.Time { return w.now.Add(clockError) },
+		IsTimeCorroborated: func() bool { return true },
+	}, publishercore.Route{})
+	p.poll()
+	return p
+}
+
+func (p *publisher) isRunning() bool { return p.host.publisher == p }
+
+func (p *publisher) exit() {
+	p.host.publisher = nil
+	for _, link := range p.links {
+		if link != nil {
+			link.isClosed = true
+		}
+	}
+}
+
+func (p *publisher) endRun() {
+	if p.endedAt.IsZero() {
+		p.trace("run %d ends", p.id)
+		p.endedAt = p.now
+		p.applyEvent(func() { p.core.End(p.now, errEnded) })
+	}
+}
+
+// poll follows the ledger's routes, redials, and exits as Close does.
+func (p *publisher) poll() {
+	if p.reachesLedger(p.host.side) {
+		p.host.view = p.ledger.view
+	}
+	if v := p.host.view; v.isClosed || v.keyIndex != p.keyIndex || p.core.IsSuperseded() {
+		p.endRun()
+	} else if !slices.Equal(v.relays, p.relays) {
+		p.relays = v.relays
+		p.applyEvent(func() {
+			p.core.SetRoute(p.now, publishercore.Route{Relays: v.relays, Secret: publisherKeys[p.keyIndex].secret})
+		})
+	}
+	for index, target := range p.world.relays {
+		link, isListed := p.links[index], slices.Contains(p.relays, target.id)
+		switch {
+		case link != nil && (link.isBroken() || !isListed), link == nil && isListed && !target.isReachableFrom(p.host.side):
+			if p.links[index] = nil; link != nil {
+				link.isClosed = true
+			}
+			p.applyEvent(func() { p.core.HandleDisconnect(p.now, target.id) })
+		case link == nil && isListed:
+			p.links[index] = target.accept(&p.host.side)
+			p.applyEvent(func() { p.core.HandleConnect(p.now, target.id) })
+		}
+	}
+	if !p.endedAt.IsZero() && (p.core.IsEndStored() && p.core.HasEnded() && len(p.pending) == 0 || p.now.Sub(p.endedAt) > closeTimeout) {
+		p.exit()
+	}
+}
+
+func (p *publisher) publishMessage() {
+	p.applyEvent(func() {
+		if sequence, err := p.core.Publish(p.now, "", nil); err == nil {
+			p.trace("run %d publishes %s", p.id, formatSequence(sequence))
+			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now})
+			p.core.RequestConfirmation(p.now)
+		}
+	})
+}
+
+func (p *publisher) applyEvent(event func()) {
+	if !p.isRunning() {
+		return
+	}
+	event()
+	for actions := p.core.TakeActions(); ; actions = p.core.TakeActions() {
+		p.needsLedger = p.needsLedger || actions.NeedsLedger
+		for _, warning := range actions.Warnings {
+			p.trace("run %d: %v", p.id, warning)
+		}
+		if len(actions.Writable) == 0 {
+			break
+		}
+		for _, id := range slices.Clone(actions.Writable) {
+			p.writeFrames(id)
+		}
+	}
+	p.pending = slices.DeleteFunc(p.pending, func(waiting *message) bool {
+		isFinal, err := p.core.CheckConfirmation(waiting.sequence)
+		if err == nil {
+			p.trace("run %d confirms %s", p.id, formatSequence(waiting.sequence))
+			p.record.confirmed = append(p.record.confirmed, waiting)
+		}
+		p.hasFailed = p.hasFailed || isFinal && err != nil
+		return isFinal
+	})
+	p.exchangeRuns()
+	p.timer.set(p.world, p.core.GetDeadline(), func() { p.applyEvent(func() { p.core.Tick(p.now) }) })
+}
+
+func (p *publisher) writeFrames(id protocol.RelayID) {
+	buffer, _ := p.core.AppendFrames(p.now, id, nil)
+	link, frames := p.links[id-1], splitFrames(buffer)
+	if link == nil {
+		return
+	}
+	p.record.frames = append(p.record.frames, frames...)
+	link.send(&link.toRelay, func() {
+		ack := link.relay.receiveFrames(link, p.keyIndex, frames)
+		link.send(&link.fromRelay, func() {
+			p.applyEvent(func() { _ = p.core.HandleAck(p.now, id, ack) }) // The core attaches again.
+		})
+	})
+}
+
+// exchangeRuns submits an update and reads the log. Either request, or its answer, is lost if the ledger is unreachable then.
+func (p *publisher) exchangeRuns() {
+	if !p.needsLedger || p.isLedgerInUse {
+		return
+	}
+	p.needsLedger, p.isLedgerInUse = false, true
+	update := p.core.GetRunUpdate()
+	if update != nil && p.Bug == NoEndFromRelays {
+		update.Ends = slices.DeleteFunc(update.Ends, func(ended *apiv1.EndedRun) bool { return ended.Id != uint64(p.id) })
+	}
+	if update.GetStart() != nil && p.lastRead.Log.GetGeneration() != 0 && p.Bug == NoRenumbering && slices.ContainsFunc(p.lastRead.Log.Runs, func(run *apiv1.Run) bool { return run.Id == uint64(p.id) }) {
+		update.Start = nil
+	}
+	p.sendToLedger(func() {
+		if update != nil {
+			p.applyUpdate(p.keyIndex, update)
+		}
+		sentAt := p.now
+		p.sendToLedger(func() { p.returnRead(p.readLedger(p.keyIndex, sentAt)) })
+	})
+}
+
+// returnRead sometimes delays the answer for longer than a lease, as a pause of the process would.
+func (p *publisher) returnRead(read publishercore.LedgerRead) {
+	delay := p.drawLatency()
+	if p.Profile != Clean && !p.record.isHealed && p.isOneIn(30) {
+		delay = p.drawDuration(2 * maxOffline)
+	}
+	if p.Bug == StaleRead && p.lastRead.IsPublisher && len(p.lastRead.Log.GetRuns()) > 0 && p.lastRead.Log.Runs[len(p.lastRead.Log.Runs)-1].Id == uint64(p.id) && !p.record.isHealed {
+		read.Log = p.lastRead.Log
+	}
+	p.scheduleTask(p.now.Add(delay), func() {
+		if p.isLedgerInUse, p.lastRead = false, read; p.Bug == LeaseFromReply {
+			read.SentAt = p.now
+		}
+		p.applyEvent(func() { p.core.HandleRunLog(p.now, read) })
+	})
+}
+
+func (p *publisher) sendToLedger(deliver func()) {
+	p.scheduleTask(p.now.Add(p.drawLatency()), func() {
+		if p.reachesLedger(p.host.side) {
+			deliver()
+			return
+		}
+		p.scheduleTask(p.now.Add(time.Second), func() {
+			p.needsLedger, p.isLedgerInUse = true, false
+			p.applyEvent(func() { p.core.HandleLedgerFailure(p.now) })
+		})
+	})
+}

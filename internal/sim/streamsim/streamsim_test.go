@@ -1,0 +1,104 @@
+package streamsim_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/sim/streamsim"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed of each profile")
+	seedCount   = flag.Int("seeds", 500, "histories of each profile")
+	hasRareBugs = flag.Bool("rare-bugs", false, "also plant the bugs that take minutes to find")
+	isTraced    = flag.Bool("trace-history", false, "print each event")
+)
+
+var profiles = map[string]streamsim.Profile{"all-faults": streamsim.AllFaults, "any-liars": streamsim.AnyLiars, "clean": streamsim.Clean, "overlaps": streamsim.Overlaps}
+
+func TestHistoriesKeepThePromise(t *testing.T) {
+	for name, profile := range profiles {
+		t.Run(name, func(t *testing.T) {
+			var total streamsim.Result
+			var failures []error
+			var mutex sync.Mutex
+			var workers sync.WaitGroup
+			for worker := range runtime.GOMAXPROCS(0) {
+				workers.Go(func() {
+					for index := worker; index < *seedCount; index += runtime.GOMAXPROCS(0) {
+						options := streamsim.Options{Seed: *firstSeed + uint64(index), Profile: profile}
+						if *isTraced {
+							options.Trace = os.Stdout
+						}
+						result, err := streamsim.Run(options)
+						mutex.Lock()
+						total.ConfirmedCount, total.OwedCount = total.ConfirmedCount+result.ConfirmedCount, total.OwedCount+result.OwedCount
+						total.GapCount, total.GenerationCount = total.GapCount+result.GapCount, total.GenerationCount+result.GenerationCount
+						if err != nil {
+							failures = append(failures, err)
+						}
+						mutex.Unlock()
+					}
+				})
+			}
+			workers.Wait()
+			t.Logf("%d histories, %d failures: %+v", *seedCount, len(failures), total)
+			require.NoError(t, errors.Join(failures[:min(len(failures), 12)]...))
+			require.Positive(t, total.OwedCount)
+		})
+	}
+}
+
+func TestHistoriesRepeat(t *testing.T) {
+	first, _ := streamsim.Run(streamsim.Options{Seed: 7})
+	second, _ := streamsim.Run(streamsim.Options{Seed: 7})
+	require.Equal(t, first, second)
+}
+
+// A rare bug shows in fewer than one history of a thousand.
+func TestCheckerFindsEachPlantedBug(t *testing.T) {
+	for _, row := range []struct {
+		bug      streamsim.Bug
+		profile  streamsim.Profile
+		expected error
+		isRare   bool
+	}{
+		{streamsim.LongLease, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
+		{streamsim.LeaseFromReply, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.StaleRead, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.OnlyPredecessor, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
+		{streamsim.LeaseEndFromStaleTime, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.SharedLockID, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
+		{streamsim.CertainEmptyRun, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.RestoreAddsNoRun, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
+		{streamsim.IgnoredOverlap, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
+		{streamsim.IgnoredUncertainty, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
+		{streamsim.IgnoredProvisional, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
+		{streamsim.ClosureIgnoresUnended, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
+		{streamsim.NoRenumbering, streamsim.AllFaults, streamsim.ErrNoProgress, false},
+		{streamsim.NoSubscriberCursor, streamsim.AllFaults, streamsim.ErrNoProgress, true},
+		{streamsim.NoEndFromRelays, streamsim.Clean, streamsim.ErrNeedlessGap, false},
+		{streamsim.ReplacedKeyCannotDrain, streamsim.Clean, streamsim.ErrNeedlessGap, false},
+	} {
+		t.Run(string(row.bug), func(t *testing.T) {
+			if row.isRare && !*hasRareBugs {
+				t.Skip("needs -rare-bugs")
+			}
+			t.Parallel()
+			for seed := range uint64(100_000) {
+				if _, err := streamsim.Run(streamsim.Options{Seed: seed, Profile: row.profile, Bug: row.bug}); errors.Is(err, row.expected) {
+					t.Log(err)
+					return
+				}
+			}
+			require.Fail(t, fmt.Sprintf("no history shows %s", row.bug))
+		})
+	}
+}
