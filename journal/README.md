@@ -56,6 +56,8 @@ is the design on paper that preceded the code.
 | | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |
 | | [counting-jury](counting-jury.md) | Counting juries, and two confirmations for an ejection |
 | | [sentinel-scores](sentinel-scores.md) | Where the sentinel spends its samples |
+| | [overload-gate](overload-gate.md) | Work starts only as fast as it finishes, and waiting is cheaper than a refusal |
+| | [stateless-issuers](stateless-issuers.md) | Any issuer signs, one counts, and a quota limits liability |
 | | [free-accounts](free-accounts.md) | Caps on the accounts that set the audit's weights, and what no cap prevents |
 | | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |
 | | [receipt-rights](receipt-rights.md) | The issuer draws who may send receipts |

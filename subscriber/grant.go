@@ -71,11 +71,11 @@ func (g *grant) convertTime(networkTimeMs int64) time.Time {
 
 // getExpiry returns when the last of the grant's tickets expires.
 func (g *grant) getExpiry() time.Time {
-	return g.convertTime(cmp.Or(g.GetReserveTicket(), g.GetTicket()).GetExpiresAtMs())
+	return g.convertTime(cmp.Or(g.GetLongTicket(), g.GetTicket()).GetExpiresAtMs())
 }
 
-// getReserveTime returns when to show the reserve ticket: half way from the due renewal to the short ticket's expiry.
-func (g *grant) getReserveTime() time.Time {
+// getLongTicketTime returns when to show the long ticket: half way from the due renewal to the short ticket's expiry.
+func (g *grant) getLongTicketTime() time.Time {
 	return g.convertTime((g.GetRenewAtMs() + g.GetTicket().GetExpiresAtMs()) / 2)
 }
 
@@ -117,16 +117,17 @@ func (g *grant) inheritPayloadKeys(previous *grant) {
 
 // keepLastTicket replaces the ticket of g, which the relays would refuse, with the one of previous that expires last.
 func (g *grant) keepLastTicket(previous *grant) {
-	g.Ticket, g.stream.ServiceKeys = cmp.Or(previous.GetReserveTicket(), previous.GetTicket()), previous.stream.ServiceKeys
+	g.Ticket, g.stream.ServiceKeys = cmp.Or(previous.GetLongTicket(), previous.GetTicket()), previous.stream.ServiceKeys
 }
 
 // inheritTicket reports whether it replaced the ticket of g with that of previous, which it does until that one is due for
 // renewal or outdated. Any fault causes an early grant, and an auditor would show the relay no new ticket after it.
 func (g *grant) inheritTicket(previous *grant) bool {
-	if g.GetTimeMs() >= previous.GetRenewAtMs() || g.GetTicket().GetSlot() != previous.GetTicket().GetSlot() || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
+	hasSamePlacement := g.GetTicket().GetSlot() == previous.GetTicket().GetSlot() && g.GetTicket().GetBestEffort() == previous.GetTicket().GetBestEffort()
+	if g.GetTimeMs() >= previous.GetRenewAtMs() || !hasSamePlacement || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
 		return false
 	}
-	g.ReserveTicket, g.RenewAtMs = cmp.Or(g.GetReserveTicket(), g.GetTicket()), min(g.GetRenewAtMs(), previous.GetRenewAtMs())
+	g.LongTicket, g.RenewAtMs = cmp.Or(g.GetLongTicket(), g.GetTicket()), min(g.GetRenewAtMs(), previous.GetRenewAtMs())
 	g.Ticket, g.ReportRight = previous.GetTicket(), previous.GetReportRight()
 	return true
 }

@@ -35,8 +35,8 @@ type renewalState struct {
 	// isRefreshDue is true after a fault that a changed route or key would explain.
 	isRefreshDue, isUrgent bool
 	// timer is nil before the first grant, and has fired during a request.
-	timer        *time.Timer
-	reserveTimer *time.Timer
+	timer           *time.Timer
+	longTicketTimer *time.Timer
 }
 
 func (s *Subscription) requestGrant(ctx context.Context) (*apiv1.Grant, error) {
@@ -145,7 +145,9 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	previous, renewal := s.grant, &s.renewal
 	if previous != nil {
-		next.inheritPayloadKeys(previous)
+		if next.inheritPayloadKeys(previous); closure != nil {
+			next.MinReceiptMillionths = previous.GetMinReceiptMillionths()
+		}
 		if next.GetKeepsPreviousTickets() {
 			next.keepLastTicket(previous)
 		}
@@ -163,7 +165,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 		s.series.Tickets, next.LimitedTickets = append(next.GetLimitedTickets(), next.GetTicket()), nil
 		s.ticket = s.series.GetTicket()
 	}
-	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
+	renewal.longTicketTimer.Reset(next.getLongTicketTime().Sub(next.receivedAt))
 	route := next.newCoreRoute(previous, s.request)
 	if route.HasNewPublisherKey {
 		for _, link := range s.links {
@@ -189,11 +191,11 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	}
 }
 
-func (s *Subscription) showDueReserveTicket() {
+func (s *Subscription) showDueLongTicket() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.getTime().Before(s.grant.getReserveTime()) {
-		s.showTicketLocked(s.grant.GetReserveTicket())
+	if !s.getTime().Before(s.grant.getLongTicketTime()) {
+		s.showTicketLocked(s.grant.GetLongTicket())
 	}
 }
 
@@ -218,7 +220,7 @@ func (s *Subscription) updateLastTicketsLocked(previous, next *grant) {
 			link.lastTicket = nil
 			link.RenewTicket(next.GetTicket())
 		case link.lastTicket == nil && hasNewServiceKey && previous.findRelay(relay) == nil && next.findRelay(relay) == nil:
-			link.lastTicket = cmp.Or(previous.GetReserveTicket(), previous.GetTicket())
+			link.lastTicket = cmp.Or(previous.GetLongTicket(), previous.GetTicket())
 			link.RenewTicket(link.lastTicket)
 		}
 	}

@@ -39,5 +39,5 @@ func TestRelayCannotProvokeAnotherTicket(t *testing.T) {
 	requireShown(applyGrant(time.Hour, 0).GetTicket())
 	requireShown(applyGrant(time.Hour+time.Minute, 1).GetTicket())
 	f.applyGrant(nil, errors.New("issuer is unreachable"))
-	requireShown(f.message.GetReserveTicket())
+	requireShown(f.message.GetLongTicket())
 }

@@ -152,9 +152,9 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 		return
 	}
 	refusal, isRefusal := errors.AsType[*relayclient.CloseError](cause)
-	// While the issuer answers, it decides whether the ticket has expired. An auditor has no reserve ticket to show.
+	// While the issuer answers, it decides whether the ticket has expired. An auditor has no long ticket to show.
 	if isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED && s.renewal.err != nil {
-		s.showTicketLocked(s.grant.GetReserveTicket())
+		s.showTicketLocked(s.grant.GetLongTicket())
 	}
 	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
 	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.listRelays()) == 1)

@@ -87,7 +87,7 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	s.issuer.UsesWebSocket = request.UseWebSocket
 	s.receipts = newReceiptSender(s.submitReceipt)
 	s.queue.wake, s.queue.resumed.L = make(signal, 1), &s.mutex
-	s.timer, s.renewal.reserveTimer, s.statusLog.timer = newIdleTimer(s.handleTimer), newIdleTimer(s.showDueReserveTicket), newIdleTimer(s.logStatus)
+	s.timer, s.renewal.longTicketTimer, s.statusLog.timer = newIdleTimer(s.handleTimer), newIdleTimer(s.showDueLongTicket), newIdleTimer(s.logStatus)
 	return s
 }
 
@@ -161,7 +161,7 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		s.endErr, s.hasEnded = cmp.Or(s.endErr, ErrClosed), true
 		s.cancel()
 		s.renewal.stopTimer()
-		for _, timer := range []*time.Timer{s.timer, s.renewal.reserveTimer, s.statusLog.timer} {
+		for _, timer := range []*time.Timer{s.timer, s.renewal.longTicketTimer, s.statusLog.timer} {
 			timer.Stop()
 		}
 		s.queue.wake.notify()

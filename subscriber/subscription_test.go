@@ -55,12 +55,12 @@ func newFixture(t *testing.T) *fixture {
 	stream, now := ticket.NewStream(network, route), protocol.NewTimestamp(f.getNetworkTime())
 	f.message = &apiv1.Grant{
 		NetworkId: network[:], EpochMs: time.Minute.Milliseconds(), Route: route, TimeMs: int64(now), RenewAtMs: int64(now),
-		Ticket: stream.Issue(serviceKey, 0, f.key.Public(), now.Add(ticketLifetime)), ReserveTicket: stream.Issue(serviceKey, 0, f.key.Public(), now.Add(time.Hour)),
+		Ticket: stream.Issue(serviceKey, 0, f.key.Public(), now.Add(ticketLifetime)), LongTicket: stream.Issue(serviceKey, 0, f.key.Public(), now.Add(time.Hour)),
 	}
 	return f
 }
 
-func TestReserveTicketOutlastsTheIssuer(t *testing.T) {
+func TestLongTicketOutlastsTheIssuer(t *testing.T) {
 	f := newFixture(t)
 	f.applyGrant(f.message, nil)
 	expiry := time.UnixMilli(f.message.GetTicket().GetExpiresAtMs())
@@ -72,7 +72,7 @@ func TestReserveTicketOutlastsTheIssuer(t *testing.T) {
 
 func TestExpiryDuringIssuerOutageIsExplainedAndCostsFewDials(t *testing.T) {
 	f := newFixture(t)
-	f.message.ReserveTicket = nil
+	f.message.LongTicket = nil
 	f.applyGrant(f.message, nil)
 	f.scheduleRenewals()
 	require.Eventually(t, func() bool { return f.GetStats().Dials > 6 }, time.Minute, 10*time.Millisecond)
@@ -132,7 +132,7 @@ func TestBatchWaitsForItsKeyUntilTheIssuerHasRefusedItForLong(t *testing.T) {
 
 func TestRouteIsRefreshedSoonAfterAPartition(t *testing.T) {
 	f := newFixture(t)
-	f.message.Ticket, f.message.RenewAtMs = f.message.GetReserveTicket(), f.message.GetReserveTicket().GetExpiresAtMs()
+	f.message.Ticket, f.message.RenewAtMs = f.message.GetLongTicket(), f.message.GetLongTicket().GetExpiresAtMs()
 	f.applyGrant(f.message, nil)
 	require.Eventually(t, func() bool { return f.GetStatus().State == StateNoPublisher }, time.Minute, 10*time.Millisecond)
 	// refreshUnchanged returns the delay of the next request, when a relay still refuses the stream.
@@ -152,7 +152,7 @@ func TestRouteIsRefreshedSoonAfterAPartition(t *testing.T) {
 
 func TestUntrustedIssuerEndsAnExpiredSubscription(t *testing.T) {
 	f := newFixture(t)
-	f.message.ReserveTicket, f.message.Ticket.ExpiresAtMs = nil, f.message.GetTimeMs()-1
+	f.message.LongTicket, f.message.Ticket.ExpiresAtMs = nil, f.message.GetTimeMs()-1
 	f.applyGrant(f.message, nil)
 	f.applyGrant(nil, ErrUntrusted)
 	nonBlocking, cancel := context.WithCancel(t.Context())

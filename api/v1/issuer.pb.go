@@ -21,18 +21,176 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type IssueTicketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must be the network's wire version. An older client is told to upgrade.
+	WireVersion uint32 `protobuf:"varint,1,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	// At most 128.
+	Requests      []*IssueTicketRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueTicketsRequest) Reset() {
+	*x = IssueTicketsRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueTicketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueTicketsRequest) ProtoMessage() {}
+
+func (x *IssueTicketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueTicketsRequest.ProtoReflect.Descriptor instead.
+func (*IssueTicketsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *IssueTicketsRequest) GetWireVersion() uint32 {
+	if x != nil {
+		return x.WireVersion
+	}
+	return 0
+}
+
+func (x *IssueTicketsRequest) GetRequests() []*IssueTicketRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type IssueTicketsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request.
+	Results       []*TicketResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueTicketsResponse) Reset() {
+	*x = IssueTicketsResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueTicketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueTicketsResponse) ProtoMessage() {}
+
+func (x *IssueTicketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueTicketsResponse.ProtoReflect.Descriptor instead.
+func (*IssueTicketsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IssueTicketsResponse) GetResults() []*TicketResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type TicketResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the code `not_found` it is the last grant of a closed stream.
+	Grant *Grant `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	// A Connect code, as its number, or 0 for success.
+	ErrorCode     uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketResult) Reset() {
+	*x = TicketResult{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketResult) ProtoMessage() {}
+
+func (x *TicketResult) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketResult.ProtoReflect.Descriptor instead.
+func (*TicketResult) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TicketResult) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *TicketResult) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *TicketResult) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
+// IssueTicketRequest asks for the tickets of one subscriber key.
 type IssueTicketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamName    string                 `protobuf:"bytes,1,opt,name=stream_name,json=streamName,proto3" json:"stream_name,omitempty"`
 	SubscriberKey []byte                 `protobuf:"bytes,2,opt,name=subscriber_key,json=subscriberKey,proto3" json:"subscriber_key,omitempty"`
 	// A JSON Web Token from the sponsor's login system.
 	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// Must be 2. An older client is told to upgrade.
-	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
-	// True when the stream's home issuer is unreachable: this issuer then answers with a grant, not a redirect.
-	RefusesRedirect bool `protobuf:"varint,5,opt,name=refuses_redirect,json=refusesRedirect,proto3" json:"refuses_redirect,omitempty"`
-	// In a renewal, a ticket of the previous grant. If its stream has closed within the retention time, the error NOT_FOUND
-	// may have a Grant as its detail, whose route is the stream's last.
+	// In a renewal, the ticket of the previous grant, whose slot the subscriber keeps while its relay has room. If its stream
+	// has closed within the retention time, the result may have a last grant.
 	PreviousTicket *Ticket `protobuf:"bytes,6,opt,name=previous_ticket,json=previousTicket,proto3" json:"previous_ticket,omitempty"`
 	// True when the subscriber connects to relays by WebSocket. Auditors use each transport as often as subscribers do.
 	Websocket bool `protobuf:"varint,7,opt,name=websocket,proto3" json:"websocket,omitempty"`
@@ -40,7 +198,7 @@ type IssueTicketRequest struct {
 	// `failed_precondition`. The holder of a stale grant uses this to find a newer route.
 	KnownStreamId     uint32 `protobuf:"varint,8,opt,name=known_stream_id,json=knownStreamId,proto3" json:"known_stream_id,omitempty"`
 	KnownRouteVersion uint64 `protobuf:"varint,9,opt,name=known_route_version,json=knownRouteVersion,proto3" json:"known_route_version,omitempty"`
-	// The signature of a ReleaseTicketRequest for previous_ticket. With it the token may belong to another account.
+	// The signature of a ReleaseTicketRequest for previous_ticket. Without it the request is a join.
 	ReleaseSignature []byte `protobuf:"bytes,10,opt,name=release_signature,json=releaseSignature,proto3" json:"release_signature,omitempty"`
 	// The route of the previous grant, in a request that repeats one which NOT_FOUND has answered without a Grant. An issuer
 	// that lacks the closed stream's last route then grants these relays with the stream's last keys.
@@ -51,7 +209,7 @@ type IssueTicketRequest struct {
 
 func (x *IssueTicketRequest) Reset() {
 	*x = IssueTicketRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[0]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -63,7 +221,7 @@ func (x *IssueTicketRequest) String() string {
 func (*IssueTicketRequest) ProtoMessage() {}
 
 func (x *IssueTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[0]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -76,7 +234,7 @@ func (x *IssueTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTicketRequest.ProtoReflect.Descriptor instead.
 func (*IssueTicketRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{0}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *IssueTicketRequest) GetStreamName() string {
@@ -98,20 +256,6 @@ func (x *IssueTicketRequest) GetToken() string {
 		return x.Token
 	}
 	return ""
-}
-
-func (x *IssueTicketRequest) GetWireVersion() uint32 {
-	if x != nil {
-		return x.WireVersion
-	}
-	return 0
-}
-
-func (x *IssueTicketRequest) GetRefusesRedirect() bool {
-	if x != nil {
-		return x.RefusesRedirect
-	}
-	return false
 }
 
 func (x *IssueTicketRequest) GetPreviousTicket() *Ticket {
@@ -157,19 +301,14 @@ func (x *IssueTicketRequest) GetPreviousRoute() *StreamRoute {
 }
 
 type IssueTicketResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Outcome:
-	//
-	//	*IssueTicketResponse_Grant
-	//	*IssueTicketResponse_RedirectAddress
-	Outcome       isIssueTicketResponse_Outcome `protobuf_oneof:"outcome"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTicketResponse) Reset() {
 	*x = IssueTicketResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[1]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +320,7 @@ func (x *IssueTicketResponse) String() string {
 func (*IssueTicketResponse) ProtoMessage() {}
 
 func (x *IssueTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[1]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,50 +333,8 @@ func (x *IssueTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTicketResponse.ProtoReflect.Descriptor instead.
 func (*IssueTicketResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{4}
 }
-
-func (x *IssueTicketResponse) GetOutcome() isIssueTicketResponse_Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return nil
-}
-
-func (x *IssueTicketResponse) GetGrant() *Grant {
-	if x != nil {
-		if x, ok := x.Outcome.(*IssueTicketResponse_Grant); ok {
-			return x.Grant
-		}
-	}
-	return nil
-}
-
-func (x *IssueTicketResponse) GetRedirectAddress() string {
-	if x != nil {
-		if x, ok := x.Outcome.(*IssueTicketResponse_RedirectAddress); ok {
-			return x.RedirectAddress
-		}
-	}
-	return ""
-}
-
-type isIssueTicketResponse_Outcome interface {
-	isIssueTicketResponse_Outcome()
-}
-
-type IssueTicketResponse_Grant struct {
-	Grant *Grant `protobuf:"bytes,1,opt,name=grant,proto3,oneof"`
-}
-
-type IssueTicketResponse_RedirectAddress struct {
-	// The address of the stream's home issuer, which counts its audience; or, if that one is full, of another issuer.
-	RedirectAddress string `protobuf:"bytes,2,opt,name=redirect_address,json=redirectAddress,proto3,oneof"`
-}
-
-func (*IssueTicketResponse_Grant) isIssueTicketResponse_Outcome() {}
-
-func (*IssueTicketResponse_RedirectAddress) isIssueTicketResponse_Outcome() {}
 
 // Grant is everything that a subscriber needs; it never reads the ledger.
 type Grant struct {
@@ -247,9 +344,9 @@ type Grant struct {
 	// The ticket to show. It lasts about two epochs, and no longer than the token.
 	Ticket *Ticket      `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Route  *StreamRoute `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
-	// The ticket to show when the first is about to expire and no issuer answers. It lasts as long as the token, 24 hours
-	// at most, and is absent when the first does too.
-	ReserveTicket *Ticket `protobuf:"bytes,6,opt,name=reserve_ticket,json=reserveTicket,proto3" json:"reserve_ticket,omitempty"`
+	// The stage after ticket, to show when that is about to expire and no issuer answers. It is best effort, lasts as long as
+	// the token and 24 hours at most, and is absent when ticket does too.
+	LongTicket *Ticket `protobuf:"bytes,6,opt,name=long_ticket,json=longTicket,proto3" json:"long_ticket,omitempty"`
 	// Network time when the grant was issued.
 	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// When to request the next grant, in network time.
@@ -266,7 +363,7 @@ type Grant struct {
 	// For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
 	// and the route's publisher keys, sponsor key, endorsement and last run.
 	KeysSignature []byte `protobuf:"bytes,13,opt,name=keys_signature,json=keysSignature,proto3" json:"keys_signature,omitempty"`
-	// In a first grant: what a subscription of new messages shows its primary relay before ticket, as an auditor does. It
+	// In a first grant: the stages that a subscription of new messages shows its primary relay before ticket, as an auditor does. It
 	// shows the next one when the stream has advanced by half of the batch_limit.
 	LimitedTickets []*Ticket `protobuf:"bytes,14,rep,name=limited_tickets,json=limitedTickets,proto3" json:"limited_tickets,omitempty"`
 	// The ledger's time in the view that the route comes from. It orders two routes even across a restore of the ledger.
@@ -286,7 +383,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[2]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +395,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[2]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +408,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetNetworkId() []byte {
@@ -342,9 +439,9 @@ func (x *Grant) GetRoute() *StreamRoute {
 	return nil
 }
 
-func (x *Grant) GetReserveTicket() *Ticket {
+func (x *Grant) GetLongTicket() *Ticket {
 	if x != nil {
-		return x.ReserveTicket
+		return x.LongTicket
 	}
 	return nil
 }
@@ -443,7 +540,7 @@ type PayloadKey struct {
 
 func (x *PayloadKey) Reset() {
 	*x = PayloadKey{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +552,7 @@ func (x *PayloadKey) String() string {
 func (*PayloadKey) ProtoMessage() {}
 
 func (x *PayloadKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +565,7 @@ func (x *PayloadKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadKey.ProtoReflect.Descriptor instead.
 func (*PayloadKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PayloadKey) GetId() uint64 {
@@ -496,7 +593,7 @@ type ReleaseTicketRequest struct {
 
 func (x *ReleaseTicketRequest) Reset() {
 	*x = ReleaseTicketRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +605,7 @@ func (x *ReleaseTicketRequest) String() string {
 func (*ReleaseTicketRequest) ProtoMessage() {}
 
 func (x *ReleaseTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +618,7 @@ func (x *ReleaseTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTicketRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTicketRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseTicketRequest) GetTicket() *Ticket {
@@ -546,7 +643,7 @@ type ReleaseTicketResponse struct {
 
 func (x *ReleaseTicketResponse) Reset() {
 	*x = ReleaseTicketResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +655,7 @@ func (x *ReleaseTicketResponse) String() string {
 func (*ReleaseTicketResponse) ProtoMessage() {}
 
 func (x *ReleaseTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,19 +668,21 @@ func (x *ReleaseTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTicketResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseTicketResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{8}
 }
 
 type SubmitReceiptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *WithholdingReceipt    `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *WithholdingReceipt    `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The issuers that have passed the request on toward the counter.
+	HopCount      uint32 `protobuf:"varint,2,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitReceiptRequest) Reset() {
 	*x = SubmitReceiptRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +694,7 @@ func (x *SubmitReceiptRequest) String() string {
 func (*SubmitReceiptRequest) ProtoMessage() {}
 
 func (x *SubmitReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +707,7 @@ func (x *SubmitReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitReceiptRequest.ProtoReflect.Descriptor instead.
 func (*SubmitReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitReceiptRequest) GetReceipt() *WithholdingReceipt {
@@ -616,6 +715,13 @@ func (x *SubmitReceiptRequest) GetReceipt() *WithholdingReceipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *SubmitReceiptRequest) GetHopCount() uint32 {
+	if x != nil {
+		return x.HopCount
+	}
+	return 0
 }
 
 type SubmitReceiptResponse struct {
@@ -626,7 +732,7 @@ type SubmitReceiptResponse struct {
 
 func (x *SubmitReceiptResponse) Reset() {
 	*x = SubmitReceiptResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +744,7 @@ func (x *SubmitReceiptResponse) String() string {
 func (*SubmitReceiptResponse) ProtoMessage() {}
 
 func (x *SubmitReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +757,7 @@ func (x *SubmitReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitReceiptResponse.ProtoReflect.Descriptor instead.
 func (*SubmitReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{10}
 }
 
 type IssueAuditTicketsRequest struct {
@@ -669,7 +775,7 @@ type IssueAuditTicketsRequest struct {
 
 func (x *IssueAuditTicketsRequest) Reset() {
 	*x = IssueAuditTicketsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +787,7 @@ func (x *IssueAuditTicketsRequest) String() string {
 func (*IssueAuditTicketsRequest) ProtoMessage() {}
 
 func (x *IssueAuditTicketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +800,7 @@ func (x *IssueAuditTicketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueAuditTicketsRequest.ProtoReflect.Descriptor instead.
 func (*IssueAuditTicketsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IssueAuditTicketsRequest) GetRelayId() uint32 {
@@ -740,7 +846,7 @@ type AuditTicketOrder struct {
 
 func (x *AuditTicketOrder) Reset() {
 	*x = AuditTicketOrder{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +858,7 @@ func (x *AuditTicketOrder) String() string {
 func (*AuditTicketOrder) ProtoMessage() {}
 
 func (x *AuditTicketOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +871,7 @@ func (x *AuditTicketOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTicketOrder.ProtoReflect.Descriptor instead.
 func (*AuditTicketOrder) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditTicketOrder) GetStreamId() uint32 {
@@ -806,7 +912,7 @@ type IssueAuditTicketsResponse struct {
 
 func (x *IssueAuditTicketsResponse) Reset() {
 	*x = IssueAuditTicketsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +924,7 @@ func (x *IssueAuditTicketsResponse) String() string {
 func (*IssueAuditTicketsResponse) ProtoMessage() {}
 
 func (x *IssueAuditTicketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +937,7 @@ func (x *IssueAuditTicketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueAuditTicketsResponse.ProtoReflect.Descriptor instead.
 func (*IssueAuditTicketsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IssueAuditTicketsResponse) GetBatches() []*AuditTicketBatch {
@@ -854,7 +960,7 @@ type AuditTicketBatch struct {
 
 func (x *AuditTicketBatch) Reset() {
 	*x = AuditTicketBatch{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +972,7 @@ func (x *AuditTicketBatch) String() string {
 func (*AuditTicketBatch) ProtoMessage() {}
 
 func (x *AuditTicketBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +985,7 @@ func (x *AuditTicketBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTicketBatch.ProtoReflect.Descriptor instead.
 func (*AuditTicketBatch) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditTicketBatch) GetRoute() *StreamRoute {
@@ -896,170 +1002,33 @@ func (x *AuditTicketBatch) GetTickets() []*Ticket {
 	return nil
 }
 
-type ForwardClaimsRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Claims []*AccountClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
-	// Unique in the epoch, or 0. The issuer ignores a request with the batch_id of an earlier one.
-	BatchId       uint64 `protobuf:"varint,3,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+type CountSightingsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IssuerIndex uint32                 `protobuf:"varint,1,opt,name=issuer_index,json=issuerIndex,proto3" json:"issuer_index,omitempty"`
+	// Oldest first. A repeat has no effect.
+	Sightings []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	// The response also has the terms of these streams.
+	StreamIds []uint32 `protobuf:"varint,3,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	// As in SubmitReceiptRequest.
+	HopCount      uint32 `protobuf:"varint,4,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ForwardClaimsRequest) Reset() {
-	*x = ForwardClaimsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ForwardClaimsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ForwardClaimsRequest) ProtoMessage() {}
-
-func (x *ForwardClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ForwardClaimsRequest.ProtoReflect.Descriptor instead.
-func (*ForwardClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ForwardClaimsRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ForwardClaimsRequest) GetClaims() []*AccountClaim {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *ForwardClaimsRequest) GetBatchId() uint64 {
-	if x != nil {
-		return x.BatchId
-	}
-	return 0
-}
-
-type ForwardClaimsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ForwardClaimsResponse) Reset() {
-	*x = ForwardClaimsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ForwardClaimsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ForwardClaimsResponse) ProtoMessage() {}
-
-func (x *ForwardClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ForwardClaimsResponse.ProtoReflect.Descriptor instead.
-func (*ForwardClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
-}
-
-type ReleaseReplacedTicketsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has only stream_id, subscriber_key and expires_at_ms.
-	Tickets       []*Ticket `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseReplacedTicketsRequest) Reset() {
-	*x = ReleaseReplacedTicketsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseReplacedTicketsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseReplacedTicketsRequest) ProtoMessage() {}
-
-func (x *ReleaseReplacedTicketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseReplacedTicketsRequest.ProtoReflect.Descriptor instead.
-func (*ReleaseReplacedTicketsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ReleaseReplacedTicketsRequest) GetTickets() []*Ticket {
-	if x != nil {
-		return x.Tickets
-	}
-	return nil
-}
-
-type ReleaseReplacedTicketsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of the request that this issuer counted until now.
-	Tickets       []*Ticket `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseReplacedTicketsResponse) Reset() {
-	*x = ReleaseReplacedTicketsResponse{}
+func (x *CountSightingsRequest) Reset() {
+	*x = CountSightingsRequest{}
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReleaseReplacedTicketsResponse) String() string {
+func (x *CountSightingsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReleaseReplacedTicketsResponse) ProtoMessage() {}
+func (*CountSightingsRequest) ProtoMessage() {}
 
-func (x *ReleaseReplacedTicketsResponse) ProtoReflect() protoreflect.Message {
+func (x *CountSightingsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1071,29 +1040,529 @@ func (x *ReleaseReplacedTicketsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReleaseReplacedTicketsResponse.ProtoReflect.Descriptor instead.
-func (*ReleaseReplacedTicketsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CountSightingsRequest.ProtoReflect.Descriptor instead.
+func (*CountSightingsRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ReleaseReplacedTicketsResponse) GetTickets() []*Ticket {
+func (x *CountSightingsRequest) GetIssuerIndex() uint32 {
 	if x != nil {
-		return x.Tickets
+		return x.IssuerIndex
+	}
+	return 0
+}
+
+func (x *CountSightingsRequest) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
 	}
 	return nil
 }
 
+func (x *CountSightingsRequest) GetStreamIds() []uint32 {
+	if x != nil {
+		return x.StreamIds
+	}
+	return nil
+}
+
+func (x *CountSightingsRequest) GetHopCount() uint32 {
+	if x != nil {
+		return x.HopCount
+	}
+	return 0
+}
+
+// Sighting is a grant that an issuer has signed, or a ticket that its holder has released.
+type Sighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	SubscriberKey []byte                 `protobuf:"bytes,2,opt,name=subscriber_key,json=subscriberKey,proto3" json:"subscriber_key,omitempty"`
+	Slot          uint64                 `protobuf:"fixed64,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// That of Grant.ticket.
+	ExpiresAtMs int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Of the remaining fields a release has only best_effort.
+	IsRelease bool `protobuf:"varint,6,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	// A keyed hash of the token's subject.
+	Account          uint64  `protobuf:"fixed64,7,opt,name=account,proto3" json:"account,omitempty"`
+	WithholdingLimit float64 `protobuf:"fixed64,8,opt,name=withholding_limit,json=withholdingLimit,proto3" json:"withholding_limit,omitempty"`
+	// The random slot from which the search for a position with room started, or slot if the holder kept that.
+	DrawnSlot uint64 `protobuf:"fixed64,9,opt,name=drawn_slot,json=drawnSlot,proto3" json:"drawn_slot,omitempty"`
+	// The relay that is liable for the subscription, or 0 if the position is vacant or lacks the holder's transport.
+	RelayId    uint32 `protobuf:"varint,10,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Websocket  bool   `protobuf:"varint,11,opt,name=websocket,proto3" json:"websocket,omitempty"`
+	BestEffort bool   `protobuf:"varint,12,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
+	// The lifetime of the grant's last stage.
+	AccessMs int64 `protobuf:"varint,13,opt,name=access_ms,json=accessMs,proto3" json:"access_ms,omitempty"`
+	// The chance with which the holder has drawn the right to send receipts, or 0 if it has none.
+	ReceiptRightProbability float64 `protobuf:"fixed64,14,opt,name=receipt_right_probability,json=receiptRightProbability,proto3" json:"receipt_right_probability,omitempty"`
+	// In a renewal, slot, expires_at_ms, relay_id and best_effort of the ticket that the holder has proven.
+	PreviousTicket *Ticket `protobuf:"bytes,15,opt,name=previous_ticket,json=previousTicket,proto3" json:"previous_ticket,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Sighting) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Sighting) GetSubscriberKey() []byte {
+	if x != nil {
+		return x.SubscriberKey
+	}
+	return nil
+}
+
+func (x *Sighting) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Sighting) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Sighting) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Sighting) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
+}
+
+func (x *Sighting) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Sighting) GetWithholdingLimit() float64 {
+	if x != nil {
+		return x.WithholdingLimit
+	}
+	return 0
+}
+
+func (x *Sighting) GetDrawnSlot() uint64 {
+	if x != nil {
+		return x.DrawnSlot
+	}
+	return 0
+}
+
+func (x *Sighting) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *Sighting) GetWebsocket() bool {
+	if x != nil {
+		return x.Websocket
+	}
+	return false
+}
+
+func (x *Sighting) GetBestEffort() bool {
+	if x != nil {
+		return x.BestEffort
+	}
+	return false
+}
+
+func (x *Sighting) GetAccessMs() int64 {
+	if x != nil {
+		return x.AccessMs
+	}
+	return 0
+}
+
+func (x *Sighting) GetReceiptRightProbability() float64 {
+	if x != nil {
+		return x.ReceiptRightProbability
+	}
+	return 0
+}
+
+func (x *Sighting) GetPreviousTicket() *Ticket {
+	if x != nil {
+		return x.PreviousTicket
+	}
+	return nil
+}
+
+// CountSightingsResponse has what an issuer needs of the audiences to sign grants.
+type CountSightingsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Streams []*StreamTerms         `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The relays of those streams.
+	Relays []*RelayRoom `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Those of the request's accounts that are past a limit.
+	BlockedAccounts []*BlockedAccount `protobuf:"bytes,3,rep,name=blocked_accounts,json=blockedAccounts,proto3" json:"blocked_accounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CountSightingsResponse) Reset() {
+	*x = CountSightingsResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountSightingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountSightingsResponse) ProtoMessage() {}
+
+func (x *CountSightingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountSightingsResponse.ProtoReflect.Descriptor instead.
+func (*CountSightingsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CountSightingsResponse) GetStreams() []*StreamTerms {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *CountSightingsResponse) GetRelays() []*RelayRoom {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *CountSightingsResponse) GetBlockedAccounts() []*BlockedAccount {
+	if x != nil {
+		return x.BlockedAccounts
+	}
+	return nil
+}
+
+type StreamTerms struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StreamId  uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Positions []*PositionRights      `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The access that the stream's audit tickets imitate.
+	AccessMs      int64 `protobuf:"varint,3,opt,name=access_ms,json=accessMs,proto3" json:"access_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamTerms) Reset() {
+	*x = StreamTerms{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamTerms) ProtoMessage() {}
+
+func (x *StreamTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamTerms.ProtoReflect.Descriptor instead.
+func (*StreamTerms) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StreamTerms) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *StreamTerms) GetPositions() []*PositionRights {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *StreamTerms) GetAccessMs() int64 {
+	if x != nil {
+		return x.AccessMs
+	}
+	return 0
+}
+
+// PositionRights has the probabilities of a new subscription's rights.
+type PositionRights struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	BilledReport float32                `protobuf:"fixed32,1,opt,name=billed_report,json=billedReport,proto3" json:"billed_report,omitempty"`
+	FreeReport   float32                `protobuf:"fixed32,2,opt,name=free_report,json=freeReport,proto3" json:"free_report,omitempty"`
+	// Both apply to billed accounts. See Grant.min_receipt_millionths for the second.
+	ReceiptRight  float32 `protobuf:"fixed32,3,opt,name=receipt_right,json=receiptRight,proto3" json:"receipt_right,omitempty"`
+	MinReceipt    float32 `protobuf:"fixed32,4,opt,name=min_receipt,json=minReceipt,proto3" json:"min_receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionRights) Reset() {
+	*x = PositionRights{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionRights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionRights) ProtoMessage() {}
+
+func (x *PositionRights) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionRights.ProtoReflect.Descriptor instead.
+func (*PositionRights) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PositionRights) GetBilledReport() float32 {
+	if x != nil {
+		return x.BilledReport
+	}
+	return 0
+}
+
+func (x *PositionRights) GetFreeReport() float32 {
+	if x != nil {
+		return x.FreeReport
+	}
+	return 0
+}
+
+func (x *PositionRights) GetReceiptRight() float32 {
+	if x != nil {
+		return x.ReceiptRight
+	}
+	return 0
+}
+
+func (x *PositionRights) GetMinReceipt() float32 {
+	if x != nil {
+		return x.MinReceipt
+	}
+	return 0
+}
+
+// RelayRoom is the number of further subscriptions that the sponsor's quota at a relay covers. It is negative past the quota.
+type RelayRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	BilledCount   int32                  `protobuf:"zigzag32,2,opt,name=billed_count,json=billedCount,proto3" json:"billed_count,omitempty"`
+	FreeCount     int32                  `protobuf:"zigzag32,3,opt,name=free_count,json=freeCount,proto3" json:"free_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRoom) Reset() {
+	*x = RelayRoom{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRoom) ProtoMessage() {}
+
+func (x *RelayRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRoom.ProtoReflect.Descriptor instead.
+func (*RelayRoom) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RelayRoom) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *RelayRoom) GetBilledCount() int32 {
+	if x != nil {
+		return x.BilledCount
+	}
+	return 0
+}
+
+func (x *RelayRoom) GetFreeCount() int32 {
+	if x != nil {
+		return x.FreeCount
+	}
+	return 0
+}
+
+// BlockedAccount starts no subscription of a stream before until_ms.
+type BlockedAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Account       uint64                 `protobuf:"fixed64,2,opt,name=account,proto3" json:"account,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockedAccount) Reset() {
+	*x = BlockedAccount{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockedAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockedAccount) ProtoMessage() {}
+
+func (x *BlockedAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockedAccount.ProtoReflect.Descriptor instead.
+func (*BlockedAccount) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BlockedAccount) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *BlockedAccount) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *BlockedAccount) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 type GetIssuerStatusRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller, which has lost the ledger. The issuer stops redirecting to it.
-	IssuerIndex   uint32 `protobuf:"varint,1,opt,name=issuer_index,json=issuerIndex,proto3" json:"issuer_index,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetIssuerStatusRequest) Reset() {
 	*x = GetIssuerStatusRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1574,7 @@ func (x *GetIssuerStatusRequest) String() string {
 func (*GetIssuerStatusRequest) ProtoMessage() {}
 
 func (x *GetIssuerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,14 +1587,7 @@ func (x *GetIssuerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIssuerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetIssuerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *GetIssuerStatusRequest) GetIssuerIndex() uint32 {
-	if x != nil {
-		return x.IssuerIndex
-	}
-	return 0
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{22}
 }
 
 type GetIssuerStatusResponse struct {
@@ -1137,7 +1599,7 @@ type GetIssuerStatusResponse struct {
 
 func (x *GetIssuerStatusResponse) Reset() {
 	*x = GetIssuerStatusResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1611,7 @@ func (x *GetIssuerStatusResponse) String() string {
 func (*GetIssuerStatusResponse) ProtoMessage() {}
 
 func (x *GetIssuerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1624,7 @@ func (x *GetIssuerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIssuerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetIssuerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetIssuerStatusResponse) GetLedgerConnected() bool {
@@ -1184,7 +1646,7 @@ type RestorePayloadSecretRequest struct {
 
 func (x *RestorePayloadSecretRequest) Reset() {
 	*x = RestorePayloadSecretRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1658,7 @@ func (x *RestorePayloadSecretRequest) String() string {
 func (*RestorePayloadSecretRequest) ProtoMessage() {}
 
 func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1671,7 @@ func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretRequest.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestorePayloadSecretRequest) GetServiceKey() []byte {
@@ -1234,7 +1696,7 @@ type RestorePayloadSecretResponse struct {
 
 func (x *RestorePayloadSecretResponse) Reset() {
 	*x = RestorePayloadSecretResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1708,7 @@ func (x *RestorePayloadSecretResponse) String() string {
 func (*RestorePayloadSecretResponse) ProtoMessage() {}
 
 func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1721,7 @@ func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretResponse.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{25}
 }
 
 type GetPayloadSecretsRequest struct {
@@ -1273,7 +1735,7 @@ type GetPayloadSecretsRequest struct {
 
 func (x *GetPayloadSecretsRequest) Reset() {
 	*x = GetPayloadSecretsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1747,7 @@ func (x *GetPayloadSecretsRequest) String() string {
 func (*GetPayloadSecretsRequest) ProtoMessage() {}
 
 func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1760,7 @@ func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsRequest.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetPayloadSecretsRequest) GetServiceKey() []byte {
@@ -1325,7 +1787,7 @@ type GetPayloadSecretsResponse struct {
 
 func (x *GetPayloadSecretsResponse) Reset() {
 	*x = GetPayloadSecretsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1799,7 @@ func (x *GetPayloadSecretsResponse) String() string {
 func (*GetPayloadSecretsResponse) ProtoMessage() {}
 
 func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1812,7 @@ func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsResponse.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetPayloadSecretsResponse) GetSharedKeys() [][]byte {
@@ -1374,11 +1836,9 @@ type AccountClaim struct {
 	PayPerMs float64 `protobuf:"fixed64,7,opt,name=pay_per_ms,json=payPerMs,proto3" json:"pay_per_ms,omitempty"`
 	// The sampling variance of delivery_loss_ms, divided by its square. At most 1.
 	RelativeVariance float64 `protobuf:"fixed64,8,opt,name=relative_variance,json=relativeVariance,proto3" json:"relative_variance,omitempty"`
-	// The receipt's epoch, if the account's issuer did not take the claim in time. The claim is then submitted with those
-	// of a later epoch: by that issuer if is_late, and otherwise by the next one.
+	// Only in the files of the third release: the receipt's epoch, if the claim is stored with a later one.
 	OriginalEpoch uint64 `protobuf:"varint,9,opt,name=original_epoch,json=originalEpoch,proto3" json:"original_epoch,omitempty"`
-	IsLate        bool   `protobuf:"varint,20,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
-	// Equal for the copies of one receipt that a subscriber has sent, to one issuer or several. 0 if it is unknown.
+	// Equal for the copies of one receipt that a subscriber has sent. 0 if it is unknown.
 	ReceiptHash uint64 `protobuf:"fixed64,21,opt,name=receipt_hash,json=receiptHash,proto3" json:"receipt_hash,omitempty"`
 	// The most that this receipt and its issuer's others show of the relay's outage. outage_ms raises no sum above it. 0 is no limit.
 	MaxRelayOutageMs float64 `protobuf:"fixed64,10,opt,name=max_relay_outage_ms,json=maxRelayOutageMs,proto3" json:"max_relay_outage_ms,omitempty"`
@@ -1388,7 +1848,7 @@ type AccountClaim struct {
 
 func (x *AccountClaim) Reset() {
 	*x = AccountClaim{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1860,7 @@ func (x *AccountClaim) String() string {
 func (*AccountClaim) ProtoMessage() {}
 
 func (x *AccountClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1873,7 @@ func (x *AccountClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
 func (*AccountClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccountClaim) GetAccount() uint64 {
@@ -1479,13 +1939,6 @@ func (x *AccountClaim) GetOriginalEpoch() uint64 {
 	return 0
 }
 
-func (x *AccountClaim) GetIsLate() bool {
-	if x != nil {
-		return x.IsLate
-	}
-	return false
-}
-
 func (x *AccountClaim) GetReceiptHash() uint64 {
 	if x != nil {
 		return x.ReceiptHash
@@ -1504,32 +1957,38 @@ var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\xe6\x03\n" +
+	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"w\n" +
+	"\x13IssueTicketsRequest\x12!\n" +
+	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12=\n" +
+	"\brequests\x18\x02 \x03(\v2!.streamjury.v1.IssueTicketRequestR\brequests\"M\n" +
+	"\x14IssueTicketsResponse\x125\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.streamjury.v1.TicketResultR\aresults\"~\n" +
+	"\fTicketResult\x12*\n" +
+	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantR\x05grant\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xa4\x03\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
 	"\x0esubscriber_key\x18\x02 \x01(\fR\rsubscriberKey\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x12!\n" +
-	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12)\n" +
-	"\x10refuses_redirect\x18\x05 \x01(\bR\x0frefusesRedirect\x12>\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12>\n" +
 	"\x0fprevious_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\x12\x1c\n" +
 	"\twebsocket\x18\a \x01(\bR\twebsocket\x12&\n" +
 	"\x0fknown_stream_id\x18\b \x01(\rR\rknownStreamId\x12.\n" +
 	"\x13known_route_version\x18\t \x01(\x04R\x11knownRouteVersion\x12+\n" +
 	"\x11release_signature\x18\n" +
 	" \x01(\fR\x10releaseSignature\x12A\n" +
-	"\x0eprevious_route\x18\v \x01(\v2\x1a.streamjury.v1.StreamRouteR\rpreviousRoute\"{\n" +
-	"\x13IssueTicketResponse\x12,\n" +
-	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
-	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\xf4\x05\n" +
+	"\x0eprevious_route\x18\v \x01(\v2\x1a.streamjury.v1.StreamRouteR\rpreviousRouteJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"!\n" +
+	"\x13IssueTicketResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xee\x05\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
 	"\bepoch_ms\x18\x02 \x01(\x03R\aepochMs\x12-\n" +
 	"\x06ticket\x18\x03 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x120\n" +
-	"\x05route\x18\x04 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12<\n" +
-	"\x0ereserve_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\rreserveTicket\x12\x17\n" +
+	"\x05route\x18\x04 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x126\n" +
+	"\vlong_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\n" +
+	"longTicket\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x1e\n" +
 	"\vrenew_at_ms\x18\b \x01(\x03R\trenewAtMs\x12<\n" +
 	"\fpayload_keys\x18\t \x03(\v2\x19.streamjury.v1.PayloadKeyR\vpayloadKeys\x12$\n" +
@@ -1550,9 +2009,10 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x14ReleaseTicketRequest\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x17\n" +
-	"\x15ReleaseTicketResponse\"S\n" +
+	"\x15ReleaseTicketResponse\"p\n" +
 	"\x14SubmitReceiptRequest\x12;\n" +
-	"\areceipt\x18\x01 \x01(\v2!.streamjury.v1.WithholdingReceiptR\areceipt\"\x17\n" +
+	"\areceipt\x18\x01 \x01(\v2!.streamjury.v1.WithholdingReceiptR\areceipt\x12\x1b\n" +
+	"\thop_count\x18\x02 \x01(\rR\bhopCount\"\x17\n" +
 	"\x15SubmitReceiptResponse\"\xa8\x01\n" +
 	"\x18IssueAuditTicketsRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x127\n" +
@@ -1570,18 +2030,58 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"u\n" +
 	"\x10AuditTicketBatch\x120\n" +
 	"\x05route\x18\x01 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12/\n" +
-	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"|\n" +
-	"\x14ForwardClaimsRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\x12\x19\n" +
-	"\bbatch_id\x18\x03 \x01(\x04R\abatchId\"\x17\n" +
-	"\x15ForwardClaimsResponse\"P\n" +
-	"\x1dReleaseReplacedTicketsRequest\x12/\n" +
-	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"Q\n" +
-	"\x1eReleaseReplacedTicketsResponse\x12/\n" +
-	"\atickets\x18\x01 \x03(\v2\x15.streamjury.v1.TicketR\atickets\";\n" +
-	"\x16GetIssuerStatusRequest\x12!\n" +
-	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\"D\n" +
+	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"\xad\x01\n" +
+	"\x15CountSightingsRequest\x12!\n" +
+	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x125\n" +
+	"\tsightings\x18\x02 \x03(\v2\x17.streamjury.v1.SightingR\tsightings\x12\x1d\n" +
+	"\n" +
+	"stream_ids\x18\x03 \x03(\rR\tstreamIds\x12\x1b\n" +
+	"\thop_count\x18\x04 \x01(\rR\bhopCount\"\x97\x04\n" +
+	"\bSighting\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
+	"\x0esubscriber_key\x18\x02 \x01(\fR\rsubscriberKey\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\x06R\x04slot\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x1d\n" +
+	"\n" +
+	"is_release\x18\x06 \x01(\bR\tisRelease\x12\x18\n" +
+	"\aaccount\x18\a \x01(\x06R\aaccount\x12+\n" +
+	"\x11withholding_limit\x18\b \x01(\x01R\x10withholdingLimit\x12\x1d\n" +
+	"\n" +
+	"drawn_slot\x18\t \x01(\x06R\tdrawnSlot\x12\x19\n" +
+	"\brelay_id\x18\n" +
+	" \x01(\rR\arelayId\x12\x1c\n" +
+	"\twebsocket\x18\v \x01(\bR\twebsocket\x12\x1f\n" +
+	"\vbest_effort\x18\f \x01(\bR\n" +
+	"bestEffort\x12\x1b\n" +
+	"\taccess_ms\x18\r \x01(\x03R\baccessMs\x12:\n" +
+	"\x19receipt_right_probability\x18\x0e \x01(\x01R\x17receiptRightProbability\x12>\n" +
+	"\x0fprevious_ticket\x18\x0f \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\"\xca\x01\n" +
+	"\x16CountSightingsResponse\x124\n" +
+	"\astreams\x18\x01 \x03(\v2\x1a.streamjury.v1.StreamTermsR\astreams\x120\n" +
+	"\x06relays\x18\x02 \x03(\v2\x18.streamjury.v1.RelayRoomR\x06relays\x12H\n" +
+	"\x10blocked_accounts\x18\x03 \x03(\v2\x1d.streamjury.v1.BlockedAccountR\x0fblockedAccounts\"\x84\x01\n" +
+	"\vStreamTerms\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12;\n" +
+	"\tpositions\x18\x02 \x03(\v2\x1d.streamjury.v1.PositionRightsR\tpositions\x12\x1b\n" +
+	"\taccess_ms\x18\x03 \x01(\x03R\baccessMs\"\x9c\x01\n" +
+	"\x0ePositionRights\x12#\n" +
+	"\rbilled_report\x18\x01 \x01(\x02R\fbilledReport\x12\x1f\n" +
+	"\vfree_report\x18\x02 \x01(\x02R\n" +
+	"freeReport\x12#\n" +
+	"\rreceipt_right\x18\x03 \x01(\x02R\freceiptRight\x12\x1f\n" +
+	"\vmin_receipt\x18\x04 \x01(\x02R\n" +
+	"minReceipt\"h\n" +
+	"\tRelayRoom\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12!\n" +
+	"\fbilled_count\x18\x02 \x01(\x11R\vbilledCount\x12\x1d\n" +
+	"\n" +
+	"free_count\x18\x03 \x01(\x11R\tfreeCount\"b\n" +
+	"\x0eBlockedAccount\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x06R\aaccount\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\x1e\n" +
+	"\x16GetIssuerStatusRequestJ\x04\b\x01\x10\x02\"D\n" +
 	"\x17GetIssuerStatusResponse\x12)\n" +
 	"\x10ledger_connected\x18\x01 \x01(\bR\x0fledgerConnected\"]\n" +
 	"\x1bRestorePayloadSecretRequest\x12\x1f\n" +
@@ -1596,7 +2096,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0epublisher_keys\x18\x02 \x03(\fR\rpublisherKeys\"<\n" +
 	"\x19GetPayloadSecretsResponse\x12\x1f\n" +
 	"\vshared_keys\x18\x01 \x03(\fR\n" +
-	"sharedKeys\"\xa5\x03\n" +
+	"sharedKeys\"\x92\x03\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1607,18 +2107,17 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
 	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance\x12%\n" +
-	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12\x17\n" +
-	"\ais_late\x18\x14 \x01(\bR\x06isLate\x12!\n" +
+	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12!\n" +
 	"\freceipt_hash\x18\x15 \x01(\x06R\vreceiptHash\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
-	" \x01(\x01R\x10maxRelayOutageMs2\x93\a\n" +
-	"\rIssuerService\x12T\n" +
+	" \x01(\x01R\x10maxRelayOutageMsJ\x04\b\x14\x10\x152\xf8\x06\n" +
+	"\rIssuerService\x12W\n" +
+	"\fIssueTickets\x12\".streamjury.v1.IssueTicketsRequest\x1a#.streamjury.v1.IssueTicketsResponse\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
 	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
-	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12Z\n" +
-	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponse\x12u\n" +
-	"\x16ReleaseReplacedTickets\x12,.streamjury.v1.ReleaseReplacedTicketsRequest\x1a-.streamjury.v1.ReleaseReplacedTicketsResponse\x12`\n" +
+	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12]\n" +
+	"\x0eCountSightings\x12$.streamjury.v1.CountSightingsRequest\x1a%.streamjury.v1.CountSightingsResponse\x12`\n" +
 	"\x0fGetIssuerStatus\x12%.streamjury.v1.GetIssuerStatusRequest\x1a&.streamjury.v1.GetIssuerStatusResponse\x12o\n" +
 	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponse\x12f\n" +
 	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
@@ -1635,78 +2134,89 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
-	(*IssueTicketRequest)(nil),             // 0: streamjury.v1.IssueTicketRequest
-	(*IssueTicketResponse)(nil),            // 1: streamjury.v1.IssueTicketResponse
-	(*Grant)(nil),                          // 2: streamjury.v1.Grant
-	(*PayloadKey)(nil),                     // 3: streamjury.v1.PayloadKey
-	(*ReleaseTicketRequest)(nil),           // 4: streamjury.v1.ReleaseTicketRequest
-	(*ReleaseTicketResponse)(nil),          // 5: streamjury.v1.ReleaseTicketResponse
-	(*SubmitReceiptRequest)(nil),           // 6: streamjury.v1.SubmitReceiptRequest
-	(*SubmitReceiptResponse)(nil),          // 7: streamjury.v1.SubmitReceiptResponse
-	(*IssueAuditTicketsRequest)(nil),       // 8: streamjury.v1.IssueAuditTicketsRequest
-	(*AuditTicketOrder)(nil),               // 9: streamjury.v1.AuditTicketOrder
-	(*IssueAuditTicketsResponse)(nil),      // 10: streamjury.v1.IssueAuditTicketsResponse
-	(*AuditTicketBatch)(nil),               // 11: streamjury.v1.AuditTicketBatch
-	(*ForwardClaimsRequest)(nil),           // 12: streamjury.v1.ForwardClaimsRequest
-	(*ForwardClaimsResponse)(nil),          // 13: streamjury.v1.ForwardClaimsResponse
-	(*ReleaseReplacedTicketsRequest)(nil),  // 14: streamjury.v1.ReleaseReplacedTicketsRequest
-	(*ReleaseReplacedTicketsResponse)(nil), // 15: streamjury.v1.ReleaseReplacedTicketsResponse
-	(*GetIssuerStatusRequest)(nil),         // 16: streamjury.v1.GetIssuerStatusRequest
-	(*GetIssuerStatusResponse)(nil),        // 17: streamjury.v1.GetIssuerStatusResponse
-	(*RestorePayloadSecretRequest)(nil),    // 18: streamjury.v1.RestorePayloadSecretRequest
-	(*RestorePayloadSecretResponse)(nil),   // 19: streamjury.v1.RestorePayloadSecretResponse
-	(*GetPayloadSecretsRequest)(nil),       // 20: streamjury.v1.GetPayloadSecretsRequest
-	(*GetPayloadSecretsResponse)(nil),      // 21: streamjury.v1.GetPayloadSecretsResponse
-	(*AccountClaim)(nil),                   // 22: streamjury.v1.AccountClaim
-	(*Ticket)(nil),                         // 23: streamjury.v1.Ticket
-	(*StreamRoute)(nil),                    // 24: streamjury.v1.StreamRoute
-	(*ReportRight)(nil),                    // 25: streamjury.v1.ReportRight
-	(*WithholdingReceipt)(nil),             // 26: streamjury.v1.WithholdingReceipt
+	(*IssueTicketsRequest)(nil),          // 0: streamjury.v1.IssueTicketsRequest
+	(*IssueTicketsResponse)(nil),         // 1: streamjury.v1.IssueTicketsResponse
+	(*TicketResult)(nil),                 // 2: streamjury.v1.TicketResult
+	(*IssueTicketRequest)(nil),           // 3: streamjury.v1.IssueTicketRequest
+	(*IssueTicketResponse)(nil),          // 4: streamjury.v1.IssueTicketResponse
+	(*Grant)(nil),                        // 5: streamjury.v1.Grant
+	(*PayloadKey)(nil),                   // 6: streamjury.v1.PayloadKey
+	(*ReleaseTicketRequest)(nil),         // 7: streamjury.v1.ReleaseTicketRequest
+	(*ReleaseTicketResponse)(nil),        // 8: streamjury.v1.ReleaseTicketResponse
+	(*SubmitReceiptRequest)(nil),         // 9: streamjury.v1.SubmitReceiptRequest
+	(*SubmitReceiptResponse)(nil),        // 10: streamjury.v1.SubmitReceiptResponse
+	(*IssueAuditTicketsRequest)(nil),     // 11: streamjury.v1.IssueAuditTicketsRequest
+	(*AuditTicketOrder)(nil),             // 12: streamjury.v1.AuditTicketOrder
+	(*IssueAuditTicketsResponse)(nil),    // 13: streamjury.v1.IssueAuditTicketsResponse
+	(*AuditTicketBatch)(nil),             // 14: streamjury.v1.AuditTicketBatch
+	(*CountSightingsRequest)(nil),        // 15: streamjury.v1.CountSightingsRequest
+	(*Sighting)(nil),                     // 16: streamjury.v1.Sighting
+	(*CountSightingsResponse)(nil),       // 17: streamjury.v1.CountSightingsResponse
+	(*StreamTerms)(nil),                  // 18: streamjury.v1.StreamTerms
+	(*PositionRights)(nil),               // 19: streamjury.v1.PositionRights
+	(*RelayRoom)(nil),                    // 20: streamjury.v1.RelayRoom
+	(*BlockedAccount)(nil),               // 21: streamjury.v1.BlockedAccount
+	(*GetIssuerStatusRequest)(nil),       // 22: streamjury.v1.GetIssuerStatusRequest
+	(*GetIssuerStatusResponse)(nil),      // 23: streamjury.v1.GetIssuerStatusResponse
+	(*RestorePayloadSecretRequest)(nil),  // 24: streamjury.v1.RestorePayloadSecretRequest
+	(*RestorePayloadSecretResponse)(nil), // 25: streamjury.v1.RestorePayloadSecretResponse
+	(*GetPayloadSecretsRequest)(nil),     // 26: streamjury.v1.GetPayloadSecretsRequest
+	(*GetPayloadSecretsResponse)(nil),    // 27: streamjury.v1.GetPayloadSecretsResponse
+	(*AccountClaim)(nil),                 // 28: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                       // 29: streamjury.v1.Ticket
+	(*StreamRoute)(nil),                  // 30: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),                  // 31: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),           // 32: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
-	23, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
-	24, // 1: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
-	2,  // 2: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	23, // 3: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	24, // 4: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	23, // 5: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
-	3,  // 6: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	25, // 7: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	23, // 8: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	23, // 9: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	26, // 10: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
-	9,  // 11: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
-	11, // 12: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	24, // 13: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	23, // 14: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	22, // 15: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
-	23, // 16: streamjury.v1.ReleaseReplacedTicketsRequest.tickets:type_name -> streamjury.v1.Ticket
-	23, // 17: streamjury.v1.ReleaseReplacedTicketsResponse.tickets:type_name -> streamjury.v1.Ticket
-	0,  // 18: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	4,  // 19: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	6,  // 20: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
-	8,  // 21: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	12, // 22: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
-	14, // 23: streamjury.v1.IssuerService.ReleaseReplacedTickets:input_type -> streamjury.v1.ReleaseReplacedTicketsRequest
-	16, // 24: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
-	18, // 25: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	20, // 26: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
-	1,  // 27: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 28: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 29: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 30: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 31: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	15, // 32: streamjury.v1.IssuerService.ReleaseReplacedTickets:output_type -> streamjury.v1.ReleaseReplacedTicketsResponse
-	17, // 33: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
-	19, // 34: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	21, // 35: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 0: streamjury.v1.IssueTicketsRequest.requests:type_name -> streamjury.v1.IssueTicketRequest
+	2,  // 1: streamjury.v1.IssueTicketsResponse.results:type_name -> streamjury.v1.TicketResult
+	5,  // 2: streamjury.v1.TicketResult.grant:type_name -> streamjury.v1.Grant
+	29, // 3: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	30, // 4: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
+	29, // 5: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	30, // 6: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	29, // 7: streamjury.v1.Grant.long_ticket:type_name -> streamjury.v1.Ticket
+	6,  // 8: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
+	31, // 9: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	29, // 10: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	29, // 11: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	32, // 12: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	12, // 13: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
+	14, // 14: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
+	30, // 15: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	29, // 16: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	16, // 17: streamjury.v1.CountSightingsRequest.sightings:type_name -> streamjury.v1.Sighting
+	29, // 18: streamjury.v1.Sighting.previous_ticket:type_name -> streamjury.v1.Ticket
+	18, // 19: streamjury.v1.CountSightingsResponse.streams:type_name -> streamjury.v1.StreamTerms
+	20, // 20: streamjury.v1.CountSightingsResponse.relays:type_name -> streamjury.v1.RelayRoom
+	21, // 21: streamjury.v1.CountSightingsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
+	19, // 22: streamjury.v1.StreamTerms.positions:type_name -> streamjury.v1.PositionRights
+	0,  // 23: streamjury.v1.IssuerService.IssueTickets:input_type -> streamjury.v1.IssueTicketsRequest
+	3,  // 24: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
+	7,  // 25: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	9,  // 26: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	11, // 27: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	15, // 28: streamjury.v1.IssuerService.CountSightings:input_type -> streamjury.v1.CountSightingsRequest
+	22, // 29: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
+	24, // 30: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	26, // 31: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	1,  // 32: streamjury.v1.IssuerService.IssueTickets:output_type -> streamjury.v1.IssueTicketsResponse
+	4,  // 33: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	8,  // 34: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	10, // 35: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	13, // 36: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	17, // 37: streamjury.v1.IssuerService.CountSightings:output_type -> streamjury.v1.CountSightingsResponse
+	23, // 38: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
+	25, // 39: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	27, // 40: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_issuer_proto_init() }
@@ -1716,17 +2226,13 @@ func file_streamjury_v1_issuer_proto_init() {
 	}
 	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_ticket_proto_init()
-	file_streamjury_v1_issuer_proto_msgTypes[1].OneofWrappers = []any{
-		(*IssueTicketResponse_Grant)(nil),
-		(*IssueTicketResponse_RedirectAddress)(nil),
-	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,72 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (m *IssueTicketsRequest) CloneVT() *IssueTicketsRequest {
+	if m == nil {
+		return (*IssueTicketsRequest)(nil)
+	}
+	r := new(IssueTicketsRequest)
+	r.WireVersion = m.WireVersion
+	if rhs := m.Requests; rhs != nil {
+		tmpContainer := make([]*IssueTicketRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Requests = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IssueTicketsRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *IssueTicketsResponse) CloneVT() *IssueTicketsResponse {
+	if m == nil {
+		return (*IssueTicketsResponse)(nil)
+	}
+	r := new(IssueTicketsResponse)
+	if rhs := m.Results; rhs != nil {
+		tmpContainer := make([]*TicketResult, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Results = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IssueTicketsResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TicketResult) CloneVT() *TicketResult {
+	if m == nil {
+		return (*TicketResult)(nil)
+	}
+	r := new(TicketResult)
+	r.Grant = m.Grant.CloneVT()
+	r.ErrorCode = m.ErrorCode
+	r.ErrorMessage = m.ErrorMessage
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TicketResult) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *IssueTicketRequest) CloneVT() *IssueTicketRequest {
 	if m == nil {
 		return (*IssueTicketRequest)(nil)
@@ -28,8 +94,6 @@ func (m *IssueTicketRequest) CloneVT() *IssueTicketRequest {
 	r := new(IssueTicketRequest)
 	r.StreamName = m.StreamName
 	r.Token = m.Token
-	r.WireVersion = m.WireVersion
-	r.RefusesRedirect = m.RefusesRedirect
 	r.PreviousTicket = m.PreviousTicket.CloneVT()
 	r.Websocket = m.Websocket
 	r.KnownStreamId = m.KnownStreamId
@@ -61,11 +125,6 @@ func (m *IssueTicketResponse) CloneVT() *IssueTicketResponse {
 		return (*IssueTicketResponse)(nil)
 	}
 	r := new(IssueTicketResponse)
-	if m.Outcome != nil {
-		r.Outcome = m.Outcome.(interface {
-			CloneVT() isIssueTicketResponse_Outcome
-		}).CloneVT()
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,24 +136,6 @@ func (m *IssueTicketResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *IssueTicketResponse_Grant) CloneVT() isIssueTicketResponse_Outcome {
-	if m == nil {
-		return (*IssueTicketResponse_Grant)(nil)
-	}
-	r := new(IssueTicketResponse_Grant)
-	r.Grant = m.Grant.CloneVT()
-	return r
-}
-
-func (m *IssueTicketResponse_RedirectAddress) CloneVT() isIssueTicketResponse_Outcome {
-	if m == nil {
-		return (*IssueTicketResponse_RedirectAddress)(nil)
-	}
-	r := new(IssueTicketResponse_RedirectAddress)
-	r.RedirectAddress = m.RedirectAddress
-	return r
-}
-
 func (m *Grant) CloneVT() *Grant {
 	if m == nil {
 		return (*Grant)(nil)
@@ -103,7 +144,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.EpochMs = m.EpochMs
 	r.Ticket = m.Ticket.CloneVT()
 	r.Route = m.Route.CloneVT()
-	r.ReserveTicket = m.ReserveTicket.CloneVT()
+	r.LongTicket = m.LongTicket.CloneVT()
 	r.TimeMs = m.TimeMs
 	r.RenewAtMs = m.RenewAtMs
 	r.LaunchTimeMs = m.LaunchTimeMs
@@ -214,6 +255,7 @@ func (m *SubmitReceiptRequest) CloneVT() *SubmitReceiptRequest {
 	}
 	r := new(SubmitReceiptRequest)
 	r.Receipt = m.Receipt.CloneVT()
+	r.HopCount = m.HopCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -346,19 +388,24 @@ func (m *AuditTicketBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ForwardClaimsRequest) CloneVT() *ForwardClaimsRequest {
+func (m *CountSightingsRequest) CloneVT() *CountSightingsRequest {
 	if m == nil {
-		return (*ForwardClaimsRequest)(nil)
+		return (*CountSightingsRequest)(nil)
 	}
-	r := new(ForwardClaimsRequest)
-	r.Epoch = m.Epoch
-	r.BatchId = m.BatchId
-	if rhs := m.Claims; rhs != nil {
-		tmpContainer := make([]*AccountClaim, len(rhs))
+	r := new(CountSightingsRequest)
+	r.IssuerIndex = m.IssuerIndex
+	r.HopCount = m.HopCount
+	if rhs := m.Sightings; rhs != nil {
+		tmpContainer := make([]*Sighting, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Claims = tmpContainer
+		r.Sightings = tmpContainer
+	}
+	if rhs := m.StreamIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StreamIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -367,15 +414,34 @@ func (m *ForwardClaimsRequest) CloneVT() *ForwardClaimsRequest {
 	return r
 }
 
-func (m *ForwardClaimsRequest) CloneMessageVT() proto.Message {
+func (m *CountSightingsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ForwardClaimsResponse) CloneVT() *ForwardClaimsResponse {
+func (m *Sighting) CloneVT() *Sighting {
 	if m == nil {
-		return (*ForwardClaimsResponse)(nil)
+		return (*Sighting)(nil)
 	}
-	r := new(ForwardClaimsResponse)
+	r := new(Sighting)
+	r.StreamId = m.StreamId
+	r.Slot = m.Slot
+	r.TimeMs = m.TimeMs
+	r.ExpiresAtMs = m.ExpiresAtMs
+	r.IsRelease = m.IsRelease
+	r.Account = m.Account
+	r.WithholdingLimit = m.WithholdingLimit
+	r.DrawnSlot = m.DrawnSlot
+	r.RelayId = m.RelayId
+	r.Websocket = m.Websocket
+	r.BestEffort = m.BestEffort
+	r.AccessMs = m.AccessMs
+	r.ReceiptRightProbability = m.ReceiptRightProbability
+	r.PreviousTicket = m.PreviousTicket.CloneVT()
+	if rhs := m.SubscriberKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SubscriberKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -383,44 +449,35 @@ func (m *ForwardClaimsResponse) CloneVT() *ForwardClaimsResponse {
 	return r
 }
 
-func (m *ForwardClaimsResponse) CloneMessageVT() proto.Message {
+func (m *Sighting) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReleaseReplacedTicketsRequest) CloneVT() *ReleaseReplacedTicketsRequest {
+func (m *CountSightingsResponse) CloneVT() *CountSightingsResponse {
 	if m == nil {
-		return (*ReleaseReplacedTicketsRequest)(nil)
+		return (*CountSightingsResponse)(nil)
 	}
-	r := new(ReleaseReplacedTicketsRequest)
-	if rhs := m.Tickets; rhs != nil {
-		tmpContainer := make([]*Ticket, len(rhs))
+	r := new(CountSightingsResponse)
+	if rhs := m.Streams; rhs != nil {
+		tmpContainer := make([]*StreamTerms, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Tickets = tmpContainer
+		r.Streams = tmpContainer
 	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ReleaseReplacedTicketsRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ReleaseReplacedTicketsResponse) CloneVT() *ReleaseReplacedTicketsResponse {
-	if m == nil {
-		return (*ReleaseReplacedTicketsResponse)(nil)
-	}
-	r := new(ReleaseReplacedTicketsResponse)
-	if rhs := m.Tickets; rhs != nil {
-		tmpContainer := make([]*Ticket, len(rhs))
+	if rhs := m.Relays; rhs != nil {
+		tmpContainer := make([]*RelayRoom, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Tickets = tmpContainer
+		r.Relays = tmpContainer
+	}
+	if rhs := m.BlockedAccounts; rhs != nil {
+		tmpContainer := make([]*BlockedAccount, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.BlockedAccounts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -429,7 +486,90 @@ func (m *ReleaseReplacedTicketsResponse) CloneVT() *ReleaseReplacedTicketsRespon
 	return r
 }
 
-func (m *ReleaseReplacedTicketsResponse) CloneMessageVT() proto.Message {
+func (m *CountSightingsResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StreamTerms) CloneVT() *StreamTerms {
+	if m == nil {
+		return (*StreamTerms)(nil)
+	}
+	r := new(StreamTerms)
+	r.StreamId = m.StreamId
+	r.AccessMs = m.AccessMs
+	if rhs := m.Positions; rhs != nil {
+		tmpContainer := make([]*PositionRights, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Positions = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StreamTerms) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PositionRights) CloneVT() *PositionRights {
+	if m == nil {
+		return (*PositionRights)(nil)
+	}
+	r := new(PositionRights)
+	r.BilledReport = m.BilledReport
+	r.FreeReport = m.FreeReport
+	r.ReceiptRight = m.ReceiptRight
+	r.MinReceipt = m.MinReceipt
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PositionRights) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RelayRoom) CloneVT() *RelayRoom {
+	if m == nil {
+		return (*RelayRoom)(nil)
+	}
+	r := new(RelayRoom)
+	r.RelayId = m.RelayId
+	r.BilledCount = m.BilledCount
+	r.FreeCount = m.FreeCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RelayRoom) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BlockedAccount) CloneVT() *BlockedAccount {
+	if m == nil {
+		return (*BlockedAccount)(nil)
+	}
+	r := new(BlockedAccount)
+	r.StreamId = m.StreamId
+	r.Account = m.Account
+	r.UntilMs = m.UntilMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BlockedAccount) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -438,7 +578,6 @@ func (m *GetIssuerStatusRequest) CloneVT() *GetIssuerStatusRequest {
 		return (*GetIssuerStatusRequest)(nil)
 	}
 	r := new(GetIssuerStatusRequest)
-	r.IssuerIndex = m.IssuerIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -578,7 +717,6 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.PayPerMs = m.PayPerMs
 	r.RelativeVariance = m.RelativeVariance
 	r.OriginalEpoch = m.OriginalEpoch
-	r.IsLate = m.IsLate
 	r.ReceiptHash = m.ReceiptHash
 	r.MaxRelayOutageMs = m.MaxRelayOutageMs
 	if len(m.unknownFields) > 0 {
@@ -592,6 +730,100 @@ func (m *AccountClaim) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (this *IssueTicketsRequest) EqualVT(that *IssueTicketsRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.WireVersion != that.WireVersion {
+		return false
+	}
+	if len(this.Requests) != len(that.Requests) {
+		return false
+	}
+	for i, vx := range this.Requests {
+		vy := that.Requests[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &IssueTicketRequest{}
+			}
+			if q == nil {
+				q = &IssueTicketRequest{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IssueTicketsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IssueTicketsRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IssueTicketsResponse) EqualVT(that *IssueTicketsResponse) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Results) != len(that.Results) {
+		return false
+	}
+	for i, vx := range this.Results {
+		vy := that.Results[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TicketResult{}
+			}
+			if q == nil {
+				q = &TicketResult{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IssueTicketsResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IssueTicketsResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TicketResult) EqualVT(that *TicketResult) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Grant.EqualVT(that.Grant) {
+		return false
+	}
+	if this.ErrorCode != that.ErrorCode {
+		return false
+	}
+	if this.ErrorMessage != that.ErrorMessage {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TicketResult) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TicketResult)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *IssueTicketRequest) EqualVT(that *IssueTicketRequest) bool {
 	if this == that {
 		return true
@@ -605,12 +837,6 @@ func (this *IssueTicketRequest) EqualVT(that *IssueTicketRequest) bool {
 		return false
 	}
 	if this.Token != that.Token {
-		return false
-	}
-	if this.WireVersion != that.WireVersion {
-		return false
-	}
-	if this.RefusesRedirect != that.RefusesRedirect {
 		return false
 	}
 	if !this.PreviousTicket.EqualVT(that.PreviousTicket) {
@@ -647,18 +873,6 @@ func (this *IssueTicketResponse) EqualVT(that *IssueTicketResponse) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Outcome == nil && that.Outcome != nil {
-		return false
-	} else if this.Outcome != nil {
-		if that.Outcome == nil {
-			return false
-		}
-		if !this.Outcome.(interface {
-			EqualVT(isIssueTicketResponse_Outcome) bool
-		}).EqualVT(that.Outcome) {
-			return false
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -669,48 +883,6 @@ func (this *IssueTicketResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *IssueTicketResponse_Grant) EqualVT(thatIface isIssueTicketResponse_Outcome) bool {
-	that, ok := thatIface.(*IssueTicketResponse_Grant)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Grant, that.Grant; p != q {
-		if p == nil {
-			p = &Grant{}
-		}
-		if q == nil {
-			q = &Grant{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *IssueTicketResponse_RedirectAddress) EqualVT(thatIface isIssueTicketResponse_Outcome) bool {
-	that, ok := thatIface.(*IssueTicketResponse_RedirectAddress)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.RedirectAddress != that.RedirectAddress {
-		return false
-	}
-	return true
-}
-
 func (this *Grant) EqualVT(that *Grant) bool {
 	if this == that {
 		return true
@@ -729,7 +901,7 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if !this.Route.EqualVT(that.Route) {
 		return false
 	}
-	if !this.ReserveTicket.EqualVT(that.ReserveTicket) {
+	if !this.LongTicket.EqualVT(that.LongTicket) {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
@@ -873,6 +1045,9 @@ func (this *SubmitReceiptRequest) EqualVT(that *SubmitReceiptRequest) bool {
 		return false
 	}
 	if !this.Receipt.EqualVT(that.Receipt) {
+		return false
+	}
+	if this.HopCount != that.HopCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1046,78 +1221,166 @@ func (this *AuditTicketBatch) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ForwardClaimsRequest) EqualVT(that *ForwardClaimsRequest) bool {
+func (this *CountSightingsRequest) EqualVT(that *CountSightingsRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Epoch != that.Epoch {
+	if this.IssuerIndex != that.IssuerIndex {
 		return false
 	}
-	if len(this.Claims) != len(that.Claims) {
+	if len(this.Sightings) != len(that.Sightings) {
 		return false
 	}
-	for i, vx := range this.Claims {
-		vy := that.Claims[i]
+	for i, vx := range this.Sightings {
+		vy := that.Sightings[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &AccountClaim{}
+				p = &Sighting{}
 			}
 			if q == nil {
-				q = &AccountClaim{}
+				q = &Sighting{}
 			}
 			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
-	if this.BatchId != that.BatchId {
+	if len(this.StreamIds) != len(that.StreamIds) {
+		return false
+	}
+	for i, vx := range this.StreamIds {
+		vy := that.StreamIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HopCount != that.HopCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ForwardClaimsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ForwardClaimsRequest)
+func (this *CountSightingsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CountSightingsRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *ForwardClaimsResponse) EqualVT(that *ForwardClaimsResponse) bool {
+func (this *Sighting) EqualVT(that *Sighting) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StreamId != that.StreamId {
+		return false
+	}
+	if string(this.SubscriberKey) != string(that.SubscriberKey) {
+		return false
+	}
+	if this.Slot != that.Slot {
+		return false
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if this.IsRelease != that.IsRelease {
+		return false
+	}
+	if this.Account != that.Account {
+		return false
+	}
+	if this.WithholdingLimit != that.WithholdingLimit {
+		return false
+	}
+	if this.DrawnSlot != that.DrawnSlot {
+		return false
+	}
+	if this.RelayId != that.RelayId {
+		return false
+	}
+	if this.Websocket != that.Websocket {
+		return false
+	}
+	if this.BestEffort != that.BestEffort {
+		return false
+	}
+	if this.AccessMs != that.AccessMs {
+		return false
+	}
+	if this.ReceiptRightProbability != that.ReceiptRightProbability {
+		return false
+	}
+	if !this.PreviousTicket.EqualVT(that.PreviousTicket) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ForwardClaimsResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ForwardClaimsResponse)
+func (this *Sighting) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Sighting)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *ReleaseReplacedTicketsRequest) EqualVT(that *ReleaseReplacedTicketsRequest) bool {
+func (this *CountSightingsResponse) EqualVT(that *CountSightingsResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Tickets) != len(that.Tickets) {
+	if len(this.Streams) != len(that.Streams) {
 		return false
 	}
-	for i, vx := range this.Tickets {
-		vy := that.Tickets[i]
+	for i, vx := range this.Streams {
+		vy := that.Streams[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Ticket{}
+				p = &StreamTerms{}
 			}
 			if q == nil {
-				q = &Ticket{}
+				q = &StreamTerms{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Relays) != len(that.Relays) {
+		return false
+	}
+	for i, vx := range this.Relays {
+		vy := that.Relays[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RelayRoom{}
+			}
+			if q == nil {
+				q = &RelayRoom{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.BlockedAccounts) != len(that.BlockedAccounts) {
+		return false
+	}
+	for i, vx := range this.BlockedAccounts {
+		vy := that.BlockedAccounts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BlockedAccount{}
+			}
+			if q == nil {
+				q = &BlockedAccount{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1127,41 +1390,125 @@ func (this *ReleaseReplacedTicketsRequest) EqualVT(that *ReleaseReplacedTicketsR
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ReleaseReplacedTicketsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReleaseReplacedTicketsRequest)
+func (this *CountSightingsResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CountSightingsResponse)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *ReleaseReplacedTicketsResponse) EqualVT(that *ReleaseReplacedTicketsResponse) bool {
+func (this *StreamTerms) EqualVT(that *StreamTerms) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Tickets) != len(that.Tickets) {
+	if this.StreamId != that.StreamId {
 		return false
 	}
-	for i, vx := range this.Tickets {
-		vy := that.Tickets[i]
+	if len(this.Positions) != len(that.Positions) {
+		return false
+	}
+	for i, vx := range this.Positions {
+		vy := that.Positions[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Ticket{}
+				p = &PositionRights{}
 			}
 			if q == nil {
-				q = &Ticket{}
+				q = &PositionRights{}
 			}
 			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
+	if this.AccessMs != that.AccessMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ReleaseReplacedTicketsResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReleaseReplacedTicketsResponse)
+func (this *StreamTerms) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StreamTerms)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PositionRights) EqualVT(that *PositionRights) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BilledReport != that.BilledReport {
+		return false
+	}
+	if this.FreeReport != that.FreeReport {
+		return false
+	}
+	if this.ReceiptRight != that.ReceiptRight {
+		return false
+	}
+	if this.MinReceipt != that.MinReceipt {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PositionRights) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PositionRights)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RelayRoom) EqualVT(that *RelayRoom) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RelayId != that.RelayId {
+		return false
+	}
+	if this.BilledCount != that.BilledCount {
+		return false
+	}
+	if this.FreeCount != that.FreeCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RelayRoom) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RelayRoom)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BlockedAccount) EqualVT(that *BlockedAccount) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StreamId != that.StreamId {
+		return false
+	}
+	if this.Account != that.Account {
+		return false
+	}
+	if this.UntilMs != that.UntilMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BlockedAccount) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BlockedAccount)
 	if !ok {
 		return false
 	}
@@ -1171,9 +1518,6 @@ func (this *GetIssuerStatusRequest) EqualVT(that *GetIssuerStatusRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if this.IssuerIndex != that.IssuerIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1332,9 +1676,6 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 	if this.MaxRelayOutageMs != that.MaxRelayOutageMs {
 		return false
 	}
-	if this.IsLate != that.IsLate {
-		return false
-	}
 	if this.ReceiptHash != that.ReceiptHash {
 		return false
 	}
@@ -1348,6 +1689,156 @@ func (this *AccountClaim) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (m *IssueTicketsRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IssueTicketsRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IssueTicketsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Requests) > 0 {
+		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Requests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.WireVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WireVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *IssueTicketsResponse) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IssueTicketsResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IssueTicketsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Results) > 0 {
+		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TicketResult) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TicketResult) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TicketResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ErrorMessage) > 0 {
+		i -= len(m.ErrorMessage)
+		copy(dAtA[i:], m.ErrorMessage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErrorMessage)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.ErrorCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErrorCode))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Grant != nil {
+		size, err := m.Grant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *IssueTicketRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1425,21 +1916,6 @@ func (m *IssueTicketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.RefusesRedirect {
-		i--
-		if m.RefusesRedirect {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.WireVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WireVersion))
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
 		copy(dAtA[i:], m.Token)
@@ -1494,51 +1970,9 @@ func (m *IssueTicketResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if vtmsg, ok := m.Outcome.(interface {
-		MarshalToSizedBufferVT([]byte) (int, error)
-	}); ok {
-		size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-	}
 	return len(dAtA) - i, nil
 }
 
-func (m *IssueTicketResponse_Grant) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *IssueTicketResponse_Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Grant != nil {
-		size, err := m.Grant.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-func (m *IssueTicketResponse_RedirectAddress) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *IssueTicketResponse_RedirectAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.RedirectAddress)
-	copy(dAtA[i:], m.RedirectAddress)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RedirectAddress)))
-	i--
-	dAtA[i] = 0x12
-	return len(dAtA) - i, nil
-}
 func (m *Grant) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1668,8 +2102,8 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.ReserveTicket != nil {
-		size, err := m.ReserveTicket.MarshalToSizedBufferVT(dAtA[:i])
+	if m.LongTicket != nil {
+		size, err := m.LongTicket.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1871,6 +2305,11 @@ func (m *SubmitReceiptRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HopCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopCount))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Receipt != nil {
 		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
@@ -2142,7 +2581,7 @@ func (m *AuditTicketBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ForwardClaimsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *CountSightingsRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2155,12 +2594,12 @@ func (m *ForwardClaimsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ForwardClaimsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CountSightingsRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ForwardClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CountSightingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2172,14 +2611,34 @@ func (m *ForwardClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BatchId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchId))
+	if m.HopCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopCount))
 		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x20
 	}
-	if len(m.Claims) > 0 {
-		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.StreamIds) > 0 {
+		var pksize2 int
+		for _, num := range m.StreamIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.StreamIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Sightings) > 0 {
+		for iNdEx := len(m.Sightings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Sightings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2189,15 +2648,15 @@ func (m *ForwardClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			dAtA[i] = 0x12
 		}
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+	if m.IssuerIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuerIndex))
 		i--
 		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *ForwardClaimsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *Sighting) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2210,12 +2669,12 @@ func (m *ForwardClaimsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ForwardClaimsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Sighting) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ForwardClaimsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2226,11 +2685,113 @@ func (m *ForwardClaimsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousTicket != nil {
+		size, err := m.PreviousTicket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.ReceiptRightProbability != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReceiptRightProbability))))
+		i--
+		dAtA[i] = 0x71
+	}
+	if m.AccessMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.BestEffort {
+		i--
+		if m.BestEffort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.Websocket {
+		i--
+		if m.Websocket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayId))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.DrawnSlot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DrawnSlot))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.WithholdingLimit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.WithholdingLimit))))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.Account != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Account))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.IsRelease {
+		i--
+		if m.IsRelease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ExpiresAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Slot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Slot))
+		i--
+		dAtA[i] = 0x19
+	}
+	if len(m.SubscriberKey) > 0 {
+		i -= len(m.SubscriberKey)
+		copy(dAtA[i:], m.SubscriberKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SubscriberKey)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.StreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *ReleaseReplacedTicketsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *CountSightingsResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2243,12 +2804,12 @@ func (m *ReleaseReplacedTicketsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReleaseReplacedTicketsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CountSightingsResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReleaseReplacedTicketsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CountSightingsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2260,9 +2821,33 @@ func (m *ReleaseReplacedTicketsRequest) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Tickets) > 0 {
-		for iNdEx := len(m.Tickets) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Tickets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.BlockedAccounts) > 0 {
+		for iNdEx := len(m.BlockedAccounts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BlockedAccounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Relays) > 0 {
+		for iNdEx := len(m.Relays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Relays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Streams) > 0 {
+		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Streams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2275,7 +2860,7 @@ func (m *ReleaseReplacedTicketsRequest) MarshalToSizedBufferVT(dAtA []byte) (int
 	return len(dAtA) - i, nil
 }
 
-func (m *ReleaseReplacedTicketsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *StreamTerms) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2288,12 +2873,12 @@ func (m *ReleaseReplacedTicketsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReleaseReplacedTicketsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StreamTerms) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReleaseReplacedTicketsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StreamTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2305,17 +2890,181 @@ func (m *ReleaseReplacedTicketsResponse) MarshalToSizedBufferVT(dAtA []byte) (in
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Tickets) > 0 {
-		for iNdEx := len(m.Tickets) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Tickets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if m.AccessMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Positions) > 0 {
+		for iNdEx := len(m.Positions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Positions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0xa
+			dAtA[i] = 0x12
 		}
+	}
+	if m.StreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PositionRights) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PositionRights) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PositionRights) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinReceipt != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MinReceipt))))
+		i--
+		dAtA[i] = 0x25
+	}
+	if m.ReceiptRight != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReceiptRight))))
+		i--
+		dAtA[i] = 0x1d
+	}
+	if m.FreeReport != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.FreeReport))))
+		i--
+		dAtA[i] = 0x15
+	}
+	if m.BilledReport != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.BilledReport))))
+		i--
+		dAtA[i] = 0xd
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RelayRoom) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RelayRoom) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RelayRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FreeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.FreeCount)<<1)^uint32((m.FreeCount>>31))))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BilledCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.BilledCount)<<1)^uint32((m.BilledCount>>31))))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *BlockedAccount) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BlockedAccount) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BlockedAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Account != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Account))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.StreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2349,11 +3098,6 @@ func (m *GetIssuerStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IssuerIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuerIndex))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2610,18 +3354,6 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa9
 	}
-	if m.IsLate {
-		i--
-		if m.IsLate {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.MaxRelayOutageMs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MaxRelayOutageMs))))
@@ -2683,6 +3415,62 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *IssueTicketsRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WireVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WireVersion))
+	}
+	if len(m.Requests) > 0 {
+		for _, e := range m.Requests {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IssueTicketsResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Results) > 0 {
+		for _, e := range m.Results {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TicketResult) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Grant != nil {
+		l = m.Grant.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ErrorCode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErrorCode))
+	}
+	l = len(m.ErrorMessage)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *IssueTicketRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2700,12 +3488,6 @@ func (m *IssueTicketRequest) SizeVT() (n int) {
 	l = len(m.Token)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.WireVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WireVersion))
-	}
-	if m.RefusesRedirect {
-		n += 2
 	}
 	if m.PreviousTicket != nil {
 		l = m.PreviousTicket.SizeVT()
@@ -2738,35 +3520,10 @@ func (m *IssueTicketResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if vtmsg, ok := m.Outcome.(interface{ SizeVT() int }); ok {
-		n += vtmsg.SizeVT()
-	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *IssueTicketResponse_Grant) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Grant != nil {
-		l = m.Grant.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *IssueTicketResponse_RedirectAddress) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.RedirectAddress)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
 func (m *Grant) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2788,8 +3545,8 @@ func (m *Grant) SizeVT() (n int) {
 		l = m.Route.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ReserveTicket != nil {
-		l = m.ReserveTicket.SizeVT()
+	if m.LongTicket != nil {
+		l = m.LongTicket.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TimeMs != 0 {
@@ -2896,6 +3653,9 @@ func (m *SubmitReceiptRequest) SizeVT() (n int) {
 		l = m.Receipt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HopCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HopCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2997,46 +3757,112 @@ func (m *AuditTicketBatch) SizeVT() (n int) {
 	return n
 }
 
-func (m *ForwardClaimsRequest) SizeVT() (n int) {
+func (m *CountSightingsRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	if m.IssuerIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuerIndex))
 	}
-	if len(m.Claims) > 0 {
-		for _, e := range m.Claims {
+	if len(m.Sightings) > 0 {
+		for _, e := range m.Sightings {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.BatchId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchId))
+	if len(m.StreamIds) > 0 {
+		l = 0
+		for _, e := range m.StreamIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HopCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HopCount))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *ForwardClaimsResponse) SizeVT() (n int) {
+func (m *Sighting) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
+	if m.StreamId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
+	}
+	l = len(m.SubscriberKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Slot != 0 {
+		n += 9
+	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.ExpiresAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
+	}
+	if m.IsRelease {
+		n += 2
+	}
+	if m.Account != 0 {
+		n += 9
+	}
+	if m.WithholdingLimit != 0 {
+		n += 9
+	}
+	if m.DrawnSlot != 0 {
+		n += 9
+	}
+	if m.RelayId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
+	}
+	if m.Websocket {
+		n += 2
+	}
+	if m.BestEffort {
+		n += 2
+	}
+	if m.AccessMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AccessMs))
+	}
+	if m.ReceiptRightProbability != 0 {
+		n += 9
+	}
+	if m.PreviousTicket != nil {
+		l = m.PreviousTicket.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *ReleaseReplacedTicketsRequest) SizeVT() (n int) {
+func (m *CountSightingsResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Tickets) > 0 {
-		for _, e := range m.Tickets {
+	if len(m.Streams) > 0 {
+		for _, e := range m.Streams {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Relays) > 0 {
+		for _, e := range m.Relays {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.BlockedAccounts) > 0 {
+		for _, e := range m.BlockedAccounts {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3045,17 +3871,83 @@ func (m *ReleaseReplacedTicketsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReleaseReplacedTicketsResponse) SizeVT() (n int) {
+func (m *StreamTerms) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Tickets) > 0 {
-		for _, e := range m.Tickets {
+	if m.StreamId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
+	}
+	if len(m.Positions) > 0 {
+		for _, e := range m.Positions {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AccessMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AccessMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PositionRights) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BilledReport != 0 {
+		n += 5
+	}
+	if m.FreeReport != 0 {
+		n += 5
+	}
+	if m.ReceiptRight != 0 {
+		n += 5
+	}
+	if m.MinReceipt != 0 {
+		n += 5
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RelayRoom) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RelayId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
+	}
+	if m.BilledCount != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.BilledCount))
+	}
+	if m.FreeCount != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.FreeCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BlockedAccount) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StreamId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
+	}
+	if m.Account != 0 {
+		n += 9
+	}
+	if m.UntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3067,9 +3959,6 @@ func (m *GetIssuerStatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.IssuerIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuerIndex))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3187,9 +4076,6 @@ func (m *AccountClaim) SizeVT() (n int) {
 	if m.MaxRelayOutageMs != 0 {
 		n += 9
 	}
-	if m.IsLate {
-		n += 3
-	}
 	if m.ReceiptHash != 0 {
 		n += 10
 	}
@@ -3197,6 +4083,333 @@ func (m *AccountClaim) SizeVT() (n int) {
 	return n
 }
 
+func (m *IssueTicketsRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IssueTicketsRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IssueTicketsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WireVersion", wireType)
+			}
+			m.WireVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WireVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Requests = append(m.Requests, &IssueTicketRequest{})
+			if err := m.Requests[len(m.Requests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IssueTicketsResponse) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IssueTicketsResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IssueTicketsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Results = append(m.Results, &TicketResult{})
+			if err := m.Results[len(m.Results)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TicketResult) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TicketResult: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TicketResult: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Grant == nil {
+				m.Grant = &Grant{}
+			}
+			if err := m.Grant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErrorCode", wireType)
+			}
+			m.ErrorCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErrorCode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErrorMessage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErrorMessage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *IssueTicketRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -3324,45 +4537,6 @@ func (m *IssueTicketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Token = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WireVersion", wireType)
-			}
-			m.WireVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WireVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusesRedirect", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RefusesRedirect = bool(v != 0)
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTicket", wireType)
@@ -3578,79 +4752,6 @@ func (m *IssueTicketResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: IssueTicketResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Outcome.(*IssueTicketResponse_Grant); ok {
-				if err := oneof.Grant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Grant{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Outcome = &IssueTicketResponse_Grant{Grant: v}
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RedirectAddress", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Outcome = &IssueTicketResponse_RedirectAddress{RedirectAddress: string(dAtA[iNdEx:postIndex])}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3829,7 +4930,7 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReserveTicket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LongTicket", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3856,10 +4957,10 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ReserveTicket == nil {
-				m.ReserveTicket = &Ticket{}
+			if m.LongTicket == nil {
+				m.LongTicket = &Ticket{}
 			}
-			if err := m.ReserveTicket.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LongTicket.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4522,6 +5623,25 @@ func (m *SubmitReceiptRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
+			}
+			m.HopCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HopCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5099,7 +6219,7 @@ func (m *AuditTicketBatch) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *CountSightingsRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5122,17 +6242,17 @@ func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ForwardClaimsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: CountSightingsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ForwardClaimsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CountSightingsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerIndex", wireType)
 			}
-			m.Epoch = 0
+			m.IssuerIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5142,14 +6262,14 @@ func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.IssuerIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Claims", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Sightings", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5176,16 +6296,696 @@ func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Claims = append(m.Claims, &AccountClaim{})
-			if err := m.Claims[len(m.Claims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Sightings = append(m.Sightings, &Sighting{})
+			if err := m.Sightings[len(m.Sightings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.StreamIds = append(m.StreamIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.StreamIds) == 0 {
+					m.StreamIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StreamIds = append(m.StreamIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamIds", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
+			}
+			m.HopCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HopCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Sighting) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Sighting: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Sighting: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
+			}
+			m.StreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriberKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SubscriberKey = append(m.SubscriberKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SubscriberKey == nil {
+				m.SubscriberKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			m.Slot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Slot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAtMs", wireType)
+			}
+			m.ExpiresAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelease = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+			}
+			m.Account = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Account = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithholdingLimit", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WithholdingLimit = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrawnSlot", wireType)
+			}
+			m.DrawnSlot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DrawnSlot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
+			}
+			m.RelayId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Websocket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Websocket = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BestEffort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BestEffort = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessMs", wireType)
+			}
+			m.AccessMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptRightProbability", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReceiptRightProbability = float64(math.Float64frombits(v))
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTicket", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PreviousTicket == nil {
+				m.PreviousTicket = &Ticket{}
+			}
+			if err := m.PreviousTicket.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CountSightingsResponse) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CountSightingsResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CountSightingsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Streams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Streams = append(m.Streams, &StreamTerms{})
+			if err := m.Streams[len(m.Streams)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Relays = append(m.Relays, &RelayRoom{})
+			if err := m.Relays[len(m.Relays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedAccounts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlockedAccounts = append(m.BlockedAccounts, &BlockedAccount{})
+			if err := m.BlockedAccounts[len(m.BlockedAccounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StreamTerms) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StreamTerms: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StreamTerms: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
+			}
+			m.StreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Positions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Positions = append(m.Positions, &PositionRights{})
+			if err := m.Positions[len(m.Positions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BatchId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessMs", wireType)
 			}
-			m.BatchId = 0
+			m.AccessMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5195,7 +6995,7 @@ func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BatchId |= uint64(b&0x7F) << shift
+				m.AccessMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5222,7 +7022,7 @@ func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ForwardClaimsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *PositionRights) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5245,97 +7045,56 @@ func (m *ForwardClaimsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ForwardClaimsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRights: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ForwardClaimsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ReleaseReplacedTicketsRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ReleaseReplacedTicketsRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReleaseReplacedTicketsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRights: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tickets", wireType)
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BilledReport", wireType)
 			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			var v uint32
+			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tickets = append(m.Tickets, &Ticket{})
-			if err := m.Tickets[len(m.Tickets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.BilledReport = float32(math.Float32frombits(v))
+		case 2:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeReport", wireType)
 			}
-			iNdEx = postIndex
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.FreeReport = float32(math.Float32frombits(v))
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptRight", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReceiptRight = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReceipt", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MinReceipt = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5358,7 +7117,7 @@ func (m *ReleaseReplacedTicketsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReleaseReplacedTicketsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *RelayRoom) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5381,17 +7140,17 @@ func (m *ReleaseReplacedTicketsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReleaseReplacedTicketsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: RelayRoom: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReleaseReplacedTicketsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RelayRoom: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tickets", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
 			}
-			var msglen int
+			m.RelayId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5401,26 +7160,152 @@ func (m *ReleaseReplacedTicketsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.RelayId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BilledCount", wireType)
 			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.BilledCount = v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeCount", wireType)
 			}
-			m.Tickets = append(m.Tickets, &Ticket{})
-			if err := m.Tickets[len(m.Tickets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.FreeCount = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
 				return err
 			}
-			iNdEx = postIndex
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BlockedAccount) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BlockedAccount: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BlockedAccount: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
+			}
+			m.StreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+			}
+			m.Account = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Account = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilMs", wireType)
+			}
+			m.UntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5472,25 +7357,6 @@ func (m *GetIssuerStatusRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetIssuerStatusRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IssuerIndex", wireType)
-			}
-			m.IssuerIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.IssuerIndex |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6108,26 +7974,6 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MaxRelayOutageMs = float64(math.Float64frombits(v))
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsLate", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsLate = bool(v != 0)
 		case 21:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptHash", wireType)

@@ -461,7 +461,7 @@ func (x *EscrowedKey) GetReplacedAtMs() int64 {
 type SponsorServices struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ServiceKey []byte                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
-	// Stream s is served by issuer_addresses[s.id % count].
+	// Each serves every stream. The first that runs also counts the audiences.
 	IssuerAddresses []string `protobuf:"bytes,2,rep,name=issuer_addresses,json=issuerAddresses,proto3" json:"issuer_addresses,omitempty"`
 	// The first ones, one for every 1,024 relays, divide the audit; the others are standbys.
 	// Empty when the sponsor runs no sentinel.

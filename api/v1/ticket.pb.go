@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Ticket admits one subscriber key to one stream, at any of its relays. Nothing in it shows whether its holder is
+// Ticket admits one subscriber key to one stream, at any of its relays. It is one stage of a chain that has one signature,
+// and its holder shows the stages in turn. Nothing in it shows whether a later stage exists, or whether its holder is
 // billed, may report, or audits.
 type Ticket struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -31,14 +32,21 @@ type Ticket struct {
 	SubscriberKey []byte `protobuf:"bytes,3,opt,name=subscriber_key,json=subscriberKey,proto3" json:"subscriber_key,omitempty"`
 	// In network time.
 	ExpiresAtMs int64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	// By the sponsor's service key, over the stream's scope and the other fields.
+	// By the sponsor's service key, over the stream's scope, slot, subscriber_key, relay_id, revocation_tag and the hash of
+	// the first stage.
 	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Marks a grant's reserve_ticket, which no issuer counts against a relay's capacity. It selects the signature's domain.
-	Reserve bool `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	// Above 0 in a limited ticket, which has no repairs. Relay relay_id sends at most this many batches for its slot and
 	// subscriber key, over all connections, and every other relay sends one.
-	BatchLimit    uint32 `protobuf:"varint,7,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
-	RelayId       uint32 `protobuf:"varint,8,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	BatchLimit uint32 `protobuf:"varint,7,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
+	// The holder of the slot's position when the ticket was signed.
+	RelayId uint32 `protobuf:"varint,8,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// The sponsor holds no relay liable for this stage, and a full relay closes it first.
+	BestEffort    bool           `protobuf:"varint,80,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
+	EarlierStages []*TicketStage `protobuf:"bytes,81,rep,name=earlier_stages,json=earlierStages,proto3" json:"earlier_stages,omitempty"`
+	// The hash of the next stage, or 16 random bytes. A stage's hash covers its three terms and its next_hash.
+	NextHash []byte `protobuf:"bytes,82,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"`
+	// Lets a relay recognize the ticket once the sponsor has revoked its account, and not before.
+	RevocationTag uint64 `protobuf:"fixed64,83,opt,name=revocation_tag,json=revocationTag,proto3" json:"revocation_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,13 +116,6 @@ func (x *Ticket) GetSignature() []byte {
 	return nil
 }
 
-func (x *Ticket) GetReserve() bool {
-	if x != nil {
-		return x.Reserve
-	}
-	return false
-}
-
 func (x *Ticket) GetBatchLimit() uint32 {
 	if x != nil {
 		return x.BatchLimit
@@ -129,6 +130,95 @@ func (x *Ticket) GetRelayId() uint32 {
 	return 0
 }
 
+func (x *Ticket) GetBestEffort() bool {
+	if x != nil {
+		return x.BestEffort
+	}
+	return false
+}
+
+func (x *Ticket) GetEarlierStages() []*TicketStage {
+	if x != nil {
+		return x.EarlierStages
+	}
+	return nil
+}
+
+func (x *Ticket) GetNextHash() []byte {
+	if x != nil {
+		return x.NextHash
+	}
+	return nil
+}
+
+func (x *Ticket) GetRevocationTag() uint64 {
+	if x != nil {
+		return x.RevocationTag
+	}
+	return 0
+}
+
+// TicketStage has the fields of Ticket that differ between the stages of one chain.
+type TicketStage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BatchLimit    uint32                 `protobuf:"varint,1,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
+	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	BestEffort    bool                   `protobuf:"varint,3,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketStage) Reset() {
+	*x = TicketStage{}
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketStage) ProtoMessage() {}
+
+func (x *TicketStage) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketStage.ProtoReflect.Descriptor instead.
+func (*TicketStage) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TicketStage) GetBatchLimit() uint32 {
+	if x != nil {
+		return x.BatchLimit
+	}
+	return 0
+}
+
+func (x *TicketStage) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *TicketStage) GetBestEffort() bool {
+	if x != nil {
+		return x.BestEffort
+	}
+	return false
+}
+
 // ReportRight lets one subscriber key report loss at the primary relay of its slot. The primary never sees it.
 type ReportRight struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -141,7 +231,7 @@ type ReportRight struct {
 
 func (x *ReportRight) Reset() {
 	*x = ReportRight{}
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[1]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +243,7 @@ func (x *ReportRight) String() string {
 func (*ReportRight) ProtoMessage() {}
 
 func (x *ReportRight) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[1]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +256,7 @@ func (x *ReportRight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRight.ProtoReflect.Descriptor instead.
 func (*ReportRight) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReportRight) GetExpiresAtMs() int64 {
@@ -212,7 +302,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[2]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +314,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[2]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +327,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Receipt) GetTicket() *Ticket {
@@ -350,7 +440,7 @@ type WithholdingReceipt struct {
 
 func (x *WithholdingReceipt) Reset() {
 	*x = WithholdingReceipt{}
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[3]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +452,7 @@ func (x *WithholdingReceipt) String() string {
 func (*WithholdingReceipt) ProtoMessage() {}
 
 func (x *WithholdingReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[3]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +465,7 @@ func (x *WithholdingReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdingReceipt.ProtoReflect.Descriptor instead.
 func (*WithholdingReceipt) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WithholdingReceipt) GetTicket() *Ticket {
@@ -463,7 +553,7 @@ type ServiceKeyEndorsement struct {
 
 func (x *ServiceKeyEndorsement) Reset() {
 	*x = ServiceKeyEndorsement{}
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[4]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +565,7 @@ func (x *ServiceKeyEndorsement) String() string {
 func (*ServiceKeyEndorsement) ProtoMessage() {}
 
 func (x *ServiceKeyEndorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ticket_proto_msgTypes[4]
+	mi := &file_streamjury_v1_ticket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +578,7 @@ func (x *ServiceKeyEndorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceKeyEndorsement.ProtoReflect.Descriptor instead.
 func (*ServiceKeyEndorsement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServiceKeyEndorsement) GetNetworkId() []byte {
@@ -516,17 +606,27 @@ var File_streamjury_v1_ticket_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/ticket.proto\x12\rstreamjury.v1\"\xf8\x01\n" +
+	"\x1astreamjury/v1/ticket.proto\x12\rstreamjury.v1\"\x8c\x03\n" +
 	"\x06Ticket\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12%\n" +
 	"\x0esubscriber_key\x18\x03 \x01(\fR\rsubscriberKey\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
-	"\areserve\x18\x06 \x01(\bR\areserve\x12\x1f\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vbatch_limit\x18\a \x01(\rR\n" +
 	"batchLimit\x12\x19\n" +
-	"\brelay_id\x18\b \x01(\rR\arelayId\"O\n" +
+	"\brelay_id\x18\b \x01(\rR\arelayId\x12\x1f\n" +
+	"\vbest_effort\x18P \x01(\bR\n" +
+	"bestEffort\x12A\n" +
+	"\x0eearlier_stages\x18Q \x03(\v2\x1a.streamjury.v1.TicketStageR\rearlierStages\x12\x1b\n" +
+	"\tnext_hash\x18R \x01(\fR\bnextHash\x12%\n" +
+	"\x0erevocation_tag\x18S \x01(\x06R\rrevocationTagJ\x04\b\x06\x10\a\"s\n" +
+	"\vTicketStage\x12\x1f\n" +
+	"\vbatch_limit\x18\x01 \x01(\rR\n" +
+	"batchLimit\x12\"\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1f\n" +
+	"\vbest_effort\x18\x03 \x01(\bR\n" +
+	"bestEffort\"O\n" +
 	"\vReportRight\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x03\n" +
@@ -576,23 +676,25 @@ func file_streamjury_v1_ticket_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_ticket_proto_rawDescData
 }
 
-var file_streamjury_v1_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_streamjury_v1_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_streamjury_v1_ticket_proto_goTypes = []any{
 	(*Ticket)(nil),                // 0: streamjury.v1.Ticket
-	(*ReportRight)(nil),           // 1: streamjury.v1.ReportRight
-	(*Receipt)(nil),               // 2: streamjury.v1.Receipt
-	(*WithholdingReceipt)(nil),    // 3: streamjury.v1.WithholdingReceipt
-	(*ServiceKeyEndorsement)(nil), // 4: streamjury.v1.ServiceKeyEndorsement
+	(*TicketStage)(nil),           // 1: streamjury.v1.TicketStage
+	(*ReportRight)(nil),           // 2: streamjury.v1.ReportRight
+	(*Receipt)(nil),               // 3: streamjury.v1.Receipt
+	(*WithholdingReceipt)(nil),    // 4: streamjury.v1.WithholdingReceipt
+	(*ServiceKeyEndorsement)(nil), // 5: streamjury.v1.ServiceKeyEndorsement
 }
 var file_streamjury_v1_ticket_proto_depIdxs = []int32{
-	0, // 0: streamjury.v1.Receipt.ticket:type_name -> streamjury.v1.Ticket
-	1, // 1: streamjury.v1.Receipt.report_right:type_name -> streamjury.v1.ReportRight
-	0, // 2: streamjury.v1.WithholdingReceipt.ticket:type_name -> streamjury.v1.Ticket
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: streamjury.v1.Ticket.earlier_stages:type_name -> streamjury.v1.TicketStage
+	0, // 1: streamjury.v1.Receipt.ticket:type_name -> streamjury.v1.Ticket
+	2, // 2: streamjury.v1.Receipt.report_right:type_name -> streamjury.v1.ReportRight
+	0, // 3: streamjury.v1.WithholdingReceipt.ticket:type_name -> streamjury.v1.Ticket
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ticket_proto_init() }
@@ -606,7 +708,7 @@ func file_streamjury_v1_ticket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ticket_proto_rawDesc), len(file_streamjury_v1_ticket_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,9 +28,10 @@ func (m *Ticket) CloneVT() *Ticket {
 	r.StreamId = m.StreamId
 	r.Slot = m.Slot
 	r.ExpiresAtMs = m.ExpiresAtMs
-	r.Reserve = m.Reserve
 	r.BatchLimit = m.BatchLimit
 	r.RelayId = m.RelayId
+	r.BestEffort = m.BestEffort
+	r.RevocationTag = m.RevocationTag
 	if rhs := m.SubscriberKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -41,6 +42,18 @@ func (m *Ticket) CloneVT() *Ticket {
 		copy(tmpBytes, rhs)
 		r.Signature = tmpBytes
 	}
+	if rhs := m.EarlierStages; rhs != nil {
+		tmpContainer := make([]*TicketStage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierStages = tmpContainer
+	}
+	if rhs := m.NextHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NextHash = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +62,25 @@ func (m *Ticket) CloneVT() *Ticket {
 }
 
 func (m *Ticket) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TicketStage) CloneVT() *TicketStage {
+	if m == nil {
+		return (*TicketStage)(nil)
+	}
+	r := new(TicketStage)
+	r.BatchLimit = m.BatchLimit
+	r.ExpiresAtMs = m.ExpiresAtMs
+	r.BestEffort = m.BestEffort
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TicketStage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -188,13 +220,36 @@ func (this *Ticket) EqualVT(that *Ticket) bool {
 	if string(this.Signature) != string(that.Signature) {
 		return false
 	}
-	if this.Reserve != that.Reserve {
-		return false
-	}
 	if this.BatchLimit != that.BatchLimit {
 		return false
 	}
 	if this.RelayId != that.RelayId {
+		return false
+	}
+	if this.BestEffort != that.BestEffort {
+		return false
+	}
+	if len(this.EarlierStages) != len(that.EarlierStages) {
+		return false
+	}
+	for i, vx := range this.EarlierStages {
+		vy := that.EarlierStages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TicketStage{}
+			}
+			if q == nil {
+				q = &TicketStage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if string(this.NextHash) != string(that.NextHash) {
+		return false
+	}
+	if this.RevocationTag != that.RevocationTag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -202,6 +257,31 @@ func (this *Ticket) EqualVT(that *Ticket) bool {
 
 func (this *Ticket) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Ticket)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TicketStage) EqualVT(that *TicketStage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BatchLimit != that.BatchLimit {
+		return false
+	}
+	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if this.BestEffort != that.BestEffort {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TicketStage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TicketStage)
 	if !ok {
 		return false
 	}
@@ -382,6 +462,49 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationTag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RevocationTag))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x99
+	}
+	if len(m.NextHash) > 0 {
+		i -= len(m.NextHash)
+		copy(dAtA[i:], m.NextHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextHash)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.EarlierStages) > 0 {
+		for iNdEx := len(m.EarlierStages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierStages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.BestEffort {
+		i--
+		if m.BestEffort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RelayId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayId))
 		i--
@@ -391,16 +514,6 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchLimit))
 		i--
 		dAtA[i] = 0x38
-	}
-	if m.Reserve {
-		i--
-		if m.Reserve {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
@@ -429,6 +542,59 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.StreamId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TicketStage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TicketStage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TicketStage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BestEffort {
+		i--
+		if m.BestEffort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ExpiresAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BatchLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchLimit))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -762,14 +928,46 @@ func (m *Ticket) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reserve {
-		n += 2
-	}
 	if m.BatchLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchLimit))
 	}
 	if m.RelayId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
+	}
+	if m.BestEffort {
+		n += 3
+	}
+	if len(m.EarlierStages) > 0 {
+		for _, e := range m.EarlierStages {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.NextHash)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RevocationTag != 0 {
+		n += 10
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TicketStage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BatchLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchLimit))
+	}
+	if m.ExpiresAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
+	}
+	if m.BestEffort {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1050,26 +1248,6 @@ func (m *Ticket) UnmarshalVT(dAtA []byte) error {
 				m.Signature = []byte{}
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reserve", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Reserve = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BatchLimit", wireType)
@@ -1108,6 +1286,213 @@ func (m *Ticket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BestEffort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BestEffort = bool(v != 0)
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierStages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierStages = append(m.EarlierStages, &TicketStage{})
+			if err := m.EarlierStages[len(m.EarlierStages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextHash = append(m.NextHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.NextHash == nil {
+				m.NextHash = []byte{}
+			}
+			iNdEx = postIndex
+		case 83:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationTag", wireType)
+			}
+			m.RevocationTag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevocationTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TicketStage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TicketStage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TicketStage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchLimit", wireType)
+			}
+			m.BatchLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAtMs", wireType)
+			}
+			m.ExpiresAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BestEffort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BestEffort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

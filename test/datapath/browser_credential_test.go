@@ -123,7 +123,7 @@ func TestBrowserReleasesItsTicketAtCloseAndReload(t *testing.T) {
 	}
 }
 
-// startIssuerProxy returns the URL of a proxy for the home issuer, which passes each successful response to alterBody.
+// startIssuerProxy returns the URL of a proxy for an issuer, which passes each successful response to alterBody.
 func (p *browserPage) startIssuerProxy(alterBody func(procedure string, body []byte) ([]byte, error)) string {
 	target, err := url.Parse(p.issuers[int(p.stream)%issuerCount].browserURL)
 	require.NoError(p.t, err)
@@ -152,11 +152,15 @@ func (p *browserPage) startIssuerProxy(alterBody func(procedure string, body []b
 
 func (p *browserPage) startGrantProxy(alterGrant func(*apiv1.Grant)) string {
 	return p.startIssuerProxy(func(_ string, body []byte) ([]byte, error) {
-		var response apiv1.IssueTicketResponse
-		if err := response.UnmarshalVT(body); err != nil || response.GetGrant() == nil {
+		var response apiv1.IssueTicketsResponse
+		if err := response.UnmarshalVT(body); err != nil {
 			return body, err
 		}
-		alterGrant(response.GetGrant())
+		for _, result := range response.GetResults() {
+			if result.GetGrant() != nil {
+				alterGrant(result.GetGrant())
+			}
+		}
 		return response.MarshalVT()
 	})
 }

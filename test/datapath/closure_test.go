@@ -1,12 +1,15 @@
 package datapath_test
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"math"
 	"net/http"
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -31,13 +34,22 @@ func (n *testNetwork) waitForIssuerAnswers(description string, isExpected func(*
 		client := apiv1connect.NewIssuerServiceClient(http.DefaultClient, running.browserURL)
 		request := &apiv1.IssueTicketRequest{
 			StreamName: streamName, SubscriberKey: identity.GenerateKey().Public().Bytes(), Token: n.newToken(issuer.Claims{Subject: "observer"}),
-			WireVersion: ticket.WireVersion, RefusesRedirect: true,
 		}
 		n.ledger.WaitUntil(description, func() bool {
-			response, err := client.IssueTicket(n.ctx, request)
-			return isExpected(response.GetGrant(), err)
+			return isExpected(requestTicket(n.ctx, client, request))
 		})
 	}
+}
+
+func requestTicket(ctx context.Context, client apiv1connect.IssuerServiceClient, request *apiv1.IssueTicketRequest) (*apiv1.Grant, error) {
+	response, err := client.IssueTickets(ctx, &apiv1.IssueTicketsRequest{WireVersion: ticket.WireVersion, Requests: []*apiv1.IssueTicketRequest{request}})
+	if err != nil {
+		return nil, err
+	}
+	if result := response.GetResults()[0]; result.GetErrorCode() != 0 {
+		return nil, connect.NewError(connect.Code(result.GetErrorCode()), errors.New(result.GetErrorMessage()))
+	}
+	return response.GetResults()[0].GetGrant(), nil
 }
 
 func (n *testNetwork) submitClosure() {

@@ -210,10 +210,9 @@ func (n *testNetwork) newToken(claims issuer.Claims) string {
 	return token
 }
 
-// newRequest names the issuer that is not the stream's home, so every subscription follows a redirect. All requests use
-// one account, and therefore have the same primary.
+// newRequest names issuer 0. All requests use one account, and therefore have the same primary.
 func (n *testNetwork) newRequest() subscriber.Request {
-	address := n.issuers[(int(n.stream)+1)%issuerCount].address
+	address := n.issuers[0].address
 	return subscriber.Request{Token: n.newToken(issuer.Claims{}), Source: subscriber.Source{IssuerAddress: address, ServiceKey: n.sponsor.ServiceKey.Public(), StreamName: streamName}}
 }
 

@@ -67,6 +67,7 @@ func describeTypes(messages protoreflect.MessageDescriptors, enums protoreflect.
 // retiredElements belonged only to version 1 of the data path, which stored none of them.
 var retiredElements = []string{
 	"CLOSE_CODE_HISTORY_LOST", "CLOSE_CODE_TICKET_IN_USE", "Fetch.follow", "Fetch.until_sequence", "Grant.lifetime_ms",
+	"IssueTicketResponse.grant", "IssueTicketResponse.redirect_address",
 	"Resume.heads", "Resume.stream_ids", "Subscribe.after_sequence", "Subscribe.loss_report", "Subscribe.until_sequence",
 	"AuditTicketOrder.omit_route", "ForwardReportsRequest.receipts", "ForwardReportsResponse.refusal_reasons",
 	"SentinelService.ForwardReports(ForwardReportsRequest)",

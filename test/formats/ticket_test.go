@@ -14,13 +14,15 @@ import (
 )
 
 // Each value is an encoded protobuf message, or a signature, in hexadecimal.
-func TestTicketsMatchVersion2Vectors(t *testing.T) {
-	const path = "testdata/ticket-v2.json"
+func TestTicketsMatchVersion3Vectors(t *testing.T) {
+	const path = "testdata/ticket-v3.json"
 	serviceKey, subscriberKey, sponsorKey := identity.NewKeyFromSeed([32]byte{1}), identity.NewKeyFromSeed([32]byte{2}), identity.NewKeyFromSeed([32]byte{3})
 	network, route := protocol.NetworkID{4}, &apiv1.StreamRoute{SponsorId: 5, StreamId: 6, Name: "quotes", ServiceKey: serviceKey.Public().Bytes()}
 	route.SponsorKey, route.ServiceKeyEndorsement = sponsorKey.Public().Bytes(), ticket.EndorseServiceKey(sponsorKey, network, serviceKey.Public(), 7)
 	stream := ticket.NewStream(network, route)
-	held := stream.Issue(serviceKey, 8, subscriberKey.Public(), 9)
+	terms := ticket.NewTerms(8, subscriberKey.Public(), 17, 9)
+	terms.LongExpiry = 26
+	held := stream.IssueChain(serviceKey, terms)[len(terms.Limits)+1]
 	report := &apiv1.Receipt{
 		Ticket: held, RelayId: 10, ReceivedCount: 11, MissedCount: 12, Head: 13, SignedAtMs: 14, SubscriptionAgeMs: 15, Unavailable: true, Websocket: true,
 		ReportRight: &apiv1.ReportRight{ExpiresAtMs: 16},

@@ -3,7 +3,7 @@ clean: true
 inputs:
   - directory: ../..
     types:
-      - streamjury.v1.IssuerService.IssueTicket
+      - streamjury.v1.IssuerService.IssueTickets
       - streamjury.v1.IssuerService.ReleaseTicket
       - streamjury.v1.IssuerService.SubmitReceipt
       - streamjury.v1.ServiceKeyEndorsement

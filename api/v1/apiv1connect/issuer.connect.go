@@ -33,6 +33,9 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// IssuerServiceIssueTicketsProcedure is the fully-qualified name of the IssuerService's
+	// IssueTickets RPC.
+	IssuerServiceIssueTicketsProcedure = "/streamjury.v1.IssuerService/IssueTickets"
 	// IssuerServiceIssueTicketProcedure is the fully-qualified name of the IssuerService's IssueTicket
 	// RPC.
 	IssuerServiceIssueTicketProcedure = "/streamjury.v1.IssuerService/IssueTicket"
@@ -45,12 +48,9 @@ const (
 	// IssuerServiceIssueAuditTicketsProcedure is the fully-qualified name of the IssuerService's
 	// IssueAuditTickets RPC.
 	IssuerServiceIssueAuditTicketsProcedure = "/streamjury.v1.IssuerService/IssueAuditTickets"
-	// IssuerServiceForwardClaimsProcedure is the fully-qualified name of the IssuerService's
-	// ForwardClaims RPC.
-	IssuerServiceForwardClaimsProcedure = "/streamjury.v1.IssuerService/ForwardClaims"
-	// IssuerServiceReleaseReplacedTicketsProcedure is the fully-qualified name of the IssuerService's
-	// ReleaseReplacedTickets RPC.
-	IssuerServiceReleaseReplacedTicketsProcedure = "/streamjury.v1.IssuerService/ReleaseReplacedTickets"
+	// IssuerServiceCountSightingsProcedure is the fully-qualified name of the IssuerService's
+	// CountSightings RPC.
+	IssuerServiceCountSightingsProcedure = "/streamjury.v1.IssuerService/CountSightings"
 	// IssuerServiceGetIssuerStatusProcedure is the fully-qualified name of the IssuerService's
 	// GetIssuerStatus RPC.
 	IssuerServiceGetIssuerStatusProcedure = "/streamjury.v1.IssuerService/GetIssuerStatus"
@@ -64,24 +64,22 @@ const (
 
 // IssuerServiceClient is a client for the streamjury.v1.IssuerService service.
 type IssuerServiceClient interface {
-	// IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
+	// IssueTickets issues or renews the tickets of a watchlist. Any issuer serves any stream.
+	IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error)
+	// IssueTicket tells the clients of earlier wire versions to upgrade.
 	IssueTicket(context.Context, *v1.IssueTicketRequest) (*v1.IssueTicketResponse, error)
 	// ReleaseTicket removes a departing subscriber from the stream's audience count.
 	ReleaseTicket(context.Context, *v1.ReleaseTicketRequest) (*v1.ReleaseTicketResponse, error)
 	// SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
-	// It fails with `unavailable` when the issuer does not know the subscription, which then renews its ticket and retries.
+	// It fails with `unavailable` when the counter does not know the subscription, which then renews its ticket and retries.
 	SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error)
 	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
 	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
 	IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error)
-	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
-	// sponsor's service key.
-	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
-	// ReleaseReplacedTickets stops counting the subscribers that have renewed at the calling issuer. The client certificate
-	// must be the sponsor's service key.
-	ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error)
-	// GetIssuerStatus lets an issuer distinguish an outage of the ledger from its own partition. The client certificate
-	// must be the sponsor's service key.
+	// CountSightings passes an issuer's grants and releases to the counter, which is the issuer that counts the sponsor's
+	// audiences. The client certificate must be the sponsor's service key.
+	CountSightings(context.Context, *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error)
+	// GetIssuerStatus lets the issuers choose the counter. The client certificate must be the sponsor's service key.
 	GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
@@ -102,6 +100,12 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 	baseURL = strings.TrimRight(baseURL, "/")
 	issuerServiceMethods := v1.File_streamjury_v1_issuer_proto.Services().ByName("IssuerService").Methods()
 	return &issuerServiceClient{
+		issueTickets: connect.NewClient[v1.IssueTicketsRequest, v1.IssueTicketsResponse](
+			httpClient,
+			baseURL+IssuerServiceIssueTicketsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("IssueTickets")),
+			connect.WithClientOptions(opts...),
+		),
 		issueTicket: connect.NewClient[v1.IssueTicketRequest, v1.IssueTicketResponse](
 			httpClient,
 			baseURL+IssuerServiceIssueTicketProcedure,
@@ -126,16 +130,10 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("IssueAuditTickets")),
 			connect.WithClientOptions(opts...),
 		),
-		forwardClaims: connect.NewClient[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse](
+		countSightings: connect.NewClient[v1.CountSightingsRequest, v1.CountSightingsResponse](
 			httpClient,
-			baseURL+IssuerServiceForwardClaimsProcedure,
-			connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
-			connect.WithClientOptions(opts...),
-		),
-		releaseReplacedTickets: connect.NewClient[v1.ReleaseReplacedTicketsRequest, v1.ReleaseReplacedTicketsResponse](
-			httpClient,
-			baseURL+IssuerServiceReleaseReplacedTicketsProcedure,
-			connect.WithSchema(issuerServiceMethods.ByName("ReleaseReplacedTickets")),
+			baseURL+IssuerServiceCountSightingsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("CountSightings")),
 			connect.WithClientOptions(opts...),
 		),
 		getIssuerStatus: connect.NewClient[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse](
@@ -161,15 +159,24 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // issuerServiceClient implements IssuerServiceClient.
 type issuerServiceClient struct {
-	issueTicket            *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
-	releaseTicket          *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
-	submitReceipt          *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
-	issueAuditTickets      *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
-	forwardClaims          *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
-	releaseReplacedTickets *connect.Client[v1.ReleaseReplacedTicketsRequest, v1.ReleaseReplacedTicketsResponse]
-	getIssuerStatus        *connect.Client[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse]
-	restorePayloadSecret   *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
-	getPayloadSecrets      *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
+	issueTickets         *connect.Client[v1.IssueTicketsRequest, v1.IssueTicketsResponse]
+	issueTicket          *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
+	releaseTicket        *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
+	submitReceipt        *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
+	issueAuditTickets    *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
+	countSightings       *connect.Client[v1.CountSightingsRequest, v1.CountSightingsResponse]
+	getIssuerStatus      *connect.Client[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse]
+	restorePayloadSecret *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
+	getPayloadSecrets    *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
+}
+
+// IssueTickets calls streamjury.v1.IssuerService.IssueTickets.
+func (c *issuerServiceClient) IssueTickets(ctx context.Context, req *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error) {
+	response, err := c.issueTickets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // IssueTicket calls streamjury.v1.IssuerService.IssueTicket.
@@ -208,18 +215,9 @@ func (c *issuerServiceClient) IssueAuditTickets(ctx context.Context, req *v1.Iss
 	return nil, err
 }
 
-// ForwardClaims calls streamjury.v1.IssuerService.ForwardClaims.
-func (c *issuerServiceClient) ForwardClaims(ctx context.Context, req *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error) {
-	response, err := c.forwardClaims.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// ReleaseReplacedTickets calls streamjury.v1.IssuerService.ReleaseReplacedTickets.
-func (c *issuerServiceClient) ReleaseReplacedTickets(ctx context.Context, req *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error) {
-	response, err := c.releaseReplacedTickets.CallUnary(ctx, connect.NewRequest(req))
+// CountSightings calls streamjury.v1.IssuerService.CountSightings.
+func (c *issuerServiceClient) CountSightings(ctx context.Context, req *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error) {
+	response, err := c.countSightings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -255,24 +253,22 @@ func (c *issuerServiceClient) GetPayloadSecrets(ctx context.Context, req *v1.Get
 
 // IssuerServiceHandler is an implementation of the streamjury.v1.IssuerService service.
 type IssuerServiceHandler interface {
-	// IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
+	// IssueTickets issues or renews the tickets of a watchlist. Any issuer serves any stream.
+	IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error)
+	// IssueTicket tells the clients of earlier wire versions to upgrade.
 	IssueTicket(context.Context, *v1.IssueTicketRequest) (*v1.IssueTicketResponse, error)
 	// ReleaseTicket removes a departing subscriber from the stream's audience count.
 	ReleaseTicket(context.Context, *v1.ReleaseTicketRequest) (*v1.ReleaseTicketResponse, error)
 	// SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
-	// It fails with `unavailable` when the issuer does not know the subscription, which then renews its ticket and retries.
+	// It fails with `unavailable` when the counter does not know the subscription, which then renews its ticket and retries.
 	SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error)
 	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
 	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
 	IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error)
-	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
-	// sponsor's service key.
-	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
-	// ReleaseReplacedTickets stops counting the subscribers that have renewed at the calling issuer. The client certificate
-	// must be the sponsor's service key.
-	ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error)
-	// GetIssuerStatus lets an issuer distinguish an outage of the ledger from its own partition. The client certificate
-	// must be the sponsor's service key.
+	// CountSightings passes an issuer's grants and releases to the counter, which is the issuer that counts the sponsor's
+	// audiences. The client certificate must be the sponsor's service key.
+	CountSightings(context.Context, *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error)
+	// GetIssuerStatus lets the issuers choose the counter. The client certificate must be the sponsor's service key.
 	GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
@@ -289,6 +285,12 @@ type IssuerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	issuerServiceMethods := v1.File_streamjury_v1_issuer_proto.Services().ByName("IssuerService").Methods()
+	issuerServiceIssueTicketsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceIssueTicketsProcedure,
+		svc.IssueTickets,
+		connect.WithSchema(issuerServiceMethods.ByName("IssueTickets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	issuerServiceIssueTicketHandler := connect.NewUnaryHandlerSimple(
 		IssuerServiceIssueTicketProcedure,
 		svc.IssueTicket,
@@ -313,16 +315,10 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("IssueAuditTickets")),
 		connect.WithHandlerOptions(opts...),
 	)
-	issuerServiceForwardClaimsHandler := connect.NewUnaryHandlerSimple(
-		IssuerServiceForwardClaimsProcedure,
-		svc.ForwardClaims,
-		connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
-		connect.WithHandlerOptions(opts...),
-	)
-	issuerServiceReleaseReplacedTicketsHandler := connect.NewUnaryHandlerSimple(
-		IssuerServiceReleaseReplacedTicketsProcedure,
-		svc.ReleaseReplacedTickets,
-		connect.WithSchema(issuerServiceMethods.ByName("ReleaseReplacedTickets")),
+	issuerServiceCountSightingsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceCountSightingsProcedure,
+		svc.CountSightings,
+		connect.WithSchema(issuerServiceMethods.ByName("CountSightings")),
 		connect.WithHandlerOptions(opts...),
 	)
 	issuerServiceGetIssuerStatusHandler := connect.NewUnaryHandlerSimple(
@@ -345,6 +341,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 	)
 	return "/streamjury.v1.IssuerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case IssuerServiceIssueTicketsProcedure:
+			issuerServiceIssueTicketsHandler.ServeHTTP(w, r)
 		case IssuerServiceIssueTicketProcedure:
 			issuerServiceIssueTicketHandler.ServeHTTP(w, r)
 		case IssuerServiceReleaseTicketProcedure:
@@ -353,10 +351,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceSubmitReceiptHandler.ServeHTTP(w, r)
 		case IssuerServiceIssueAuditTicketsProcedure:
 			issuerServiceIssueAuditTicketsHandler.ServeHTTP(w, r)
-		case IssuerServiceForwardClaimsProcedure:
-			issuerServiceForwardClaimsHandler.ServeHTTP(w, r)
-		case IssuerServiceReleaseReplacedTicketsProcedure:
-			issuerServiceReleaseReplacedTicketsHandler.ServeHTTP(w, r)
+		case IssuerServiceCountSightingsProcedure:
+			issuerServiceCountSightingsHandler.ServeHTTP(w, r)
 		case IssuerServiceGetIssuerStatusProcedure:
 			issuerServiceGetIssuerStatusHandler.ServeHTTP(w, r)
 		case IssuerServiceRestorePayloadSecretProcedure:
@@ -371,6 +367,10 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 
 // UnimplementedIssuerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedIssuerServiceHandler struct{}
+
+func (UnimplementedIssuerServiceHandler) IssueTickets(context.Context, *v1.IssueTicketsRequest) (*v1.IssueTicketsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.IssueTickets is not implemented"))
+}
 
 func (UnimplementedIssuerServiceHandler) IssueTicket(context.Context, *v1.IssueTicketRequest) (*v1.IssueTicketResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.IssueTicket is not implemented"))
@@ -388,12 +388,8 @@ func (UnimplementedIssuerServiceHandler) IssueAuditTickets(context.Context, *v1.
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.IssueAuditTickets is not implemented"))
 }
 
-func (UnimplementedIssuerServiceHandler) ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ForwardClaims is not implemented"))
-}
-
-func (UnimplementedIssuerServiceHandler) ReleaseReplacedTickets(context.Context, *v1.ReleaseReplacedTicketsRequest) (*v1.ReleaseReplacedTicketsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ReleaseReplacedTickets is not implemented"))
+func (UnimplementedIssuerServiceHandler) CountSightings(context.Context, *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.CountSightings is not implemented"))
 }
 
 func (UnimplementedIssuerServiceHandler) GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error) {

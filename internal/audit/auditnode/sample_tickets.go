@@ -31,9 +31,7 @@ func newSampleTickets(held *credential, stream ticket.Stream, auditorKey identit
 	t := &sampleTickets{held: held, stream: stream, auditorKey: auditorKey, series: ticket.Series{Tickets: held.tickets}, last: held.tickets[len(held.tickets)-1]}
 	if held.lifetime > 0 && held.lifetime < epochLength*3/2 {
 		t.renewals = time.Tick(held.lifetime * 3 / 4)
-		t.renewTicket(now)
-		limits, _ := ticket.ListBatchLimits(held.batchCount)
-		t.series.Tickets = append(stream.IssueLimited(auditorKey, t.last, held.use.target, limits), t.last)
+		t.series.Tickets = t.signChain(now)
 	}
 	if held.isBackup {
 		t.series.Tickets = []*apiv1.Ticket{t.last}
@@ -60,6 +58,14 @@ func (t *sampleTickets) observeHeader(header wire.Header) bool {
 func (t *sampleTickets) renewTicket(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.last = t.stream.Issue(t.auditorKey, protocol.Slot(t.last.GetSlot()), t.held.key.Public(), protocol.NewTimestamp(now.Add(t.held.lifetime)))
+	t.signChain(now)
 	t.series.Tickets = []*apiv1.Ticket{t.last}
+}
+
+// signChain sets last, and returns all stages.
+func (t *sampleTickets) signChain(now time.Time) []*apiv1.Ticket {
+	terms := ticket.NewTerms(protocol.Slot(t.last.GetSlot()), t.held.key.Public(), protocol.RelayID(t.last.GetRelayId()), protocol.NewTimestamp(now.Add(t.held.lifetime)))
+	chain := t.stream.IssueChain(t.auditorKey, terms)
+	t.last = chain[len(chain)-1]
+	return chain
 }

@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,11 +50,11 @@ func (n *sponsorNetwork) waitForGrant(session *issuerclient.Session, condition f
 	})
 }
 
-func TestSessionFollowsTheCurrentIssuerBesideAStaleHome(t *testing.T) {
+func TestSessionFollowsTheCurrentIssuerBesideAStaleOne(t *testing.T) {
 	n := startSponsorNetwork(t)
 	session, token := n.newSession(n.sponsor.Key), n.newToken(time.Hour, 0)
 	n.cutOffIssuer(1)
-	require.True(t, n.requireGrant(session, token).Stale, "the home issuer counts the subscriber while its route is current")
+	n.requireGrant(session, token)
 
 	n.updateStream(&apiv1.StreamUpdate{DeadlineMs: new(int64(3000))})
 	n.waitForGrant(session, func(route *apiv1.StreamRoute) bool { return route.DeadlineMs == 3000 })
@@ -122,36 +125,70 @@ func TestOneIssuersDenialIsNotFinal(t *testing.T) {
 	require.ErrorIs(t, err, issuerclient.ErrDenied)
 }
 
-func TestOnlyTheKeyHolderRenewsWithAnotherAccount(t *testing.T) {
+func TestOnlyTheKeyHolderRenewsATicket(t *testing.T) {
 	n := startSponsorNetwork(t)
-	session := n.newSession(n.sponsor.Key)
-	first := n.requireGrant(session, n.newToken(time.Hour, 0))
-	token, err := issuer.NewToken(tokenSecret, issuer.Claims{Subject: "bob", Streams: []string{"*"}, Expiry: time.Now().Add(time.Hour)})
-	require.NoError(t, err)
-	home := issuerclient.Issuer{Address: n.addresses[1], Trust: issuerclient.Trust{SponsorKey: n.sponsor.Key.Public()}}
-	_, err = issuerclient.Call(n.NewContext(), n.pool, home, apiv1connect.IssuerServiceClient.IssueTicket, &apiv1.IssueTicketRequest{
-		StreamName: "quotes", Token: token, WireVersion: ticket.WireVersion, SubscriberKey: first.Ticket.SubscriberKey, PreviousTicket: first.Ticket, ReleaseSignature: first.Ticket.Signature,
+	session, token := n.newSession(n.sponsor.Key), n.newToken(time.Hour, 0)
+	first := n.requireGrant(session, token).Ticket
+	response, err := issuerclient.Call(n.NewContext(), n.pool, n.getIssuer(0), apiv1connect.IssuerServiceClient.IssueTickets, &apiv1.IssueTicketsRequest{
+		WireVersion: ticket.WireVersion,
+		Requests:    []*apiv1.IssueTicketRequest{{StreamName: "quotes", Token: token, SubscriberKey: first.SubscriberKey, PreviousTicket: first, ReleaseSignature: first.Signature}},
 	})
-	require.ErrorContains(t, err, "another account")
-	n.stopIssuer[0]()
-	require.Equal(t, first.Ticket.Slot, n.requireGrant(session, token).Ticket.Slot)
+	require.NoError(t, err)
+	require.NotEqual(t, first.Slot, response.Results[0].Grant.Ticket.Slot)
+	require.Equal(t, first.Slot, n.requireGrant(session, token).Ticket.Slot)
 }
 
-func TestOneStreamUsesEveryIssuersShareOfTheCapacity(t *testing.T) {
+func TestOneIssuerFillsTheQuotaWhileTheCounterIsDown(t *testing.T) {
 	const capacity = 16
 	n := startSponsorNetwork(t)
 	for _, relay := range n.relays {
 		n.Submit(relay.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(relay.ID), Address: "127.0.0.1:9", Capacity: capacity}))
 	}
 	n.restartIssuers()
-	token, admittedCount := n.newToken(time.Hour, 0), 0
-	for range len(n.relays) * capacity {
-		session := n.pool.NewSession(n.addresses[1], n.sponsor.Key.Public(), "quotes", identity.GenerateKey())
-		if _, err := session.RequestGrant(n.NewContext(), token); err == nil {
-			admittedCount++
-		} else {
-			require.ErrorContains(t, err, "declared capacity")
+	n.stopIssuer[0]()
+	token, coveredCount := n.newToken(time.Hour, 0), 0
+	requestGrant := func() {
+		if session := n.pool.NewSession(n.addresses[1], n.sponsor.Key.Public(), "quotes", identity.GenerateKey()); !n.requireGrant(session, token).Ticket.BestEffort {
+			coveredCount++
 		}
 	}
-	require.Equal(t, len(n.relays)*capacity*3/4, admittedCount)
+	n.WaitUntil("the quota is full", func() bool { requestGrant(); return coveredCount >= len(n.relays)*capacity*3/4 })
+	for range capacity {
+		requestGrant()
+	}
+	require.Equal(t, len(n.relays)*capacity*3/4, coveredCount)
+}
+
+func TestWatchlistSharesRequestsAndEachStreamHasItsOwnResult(t *testing.T) {
+	const streamCount = 50
+	n := startSponsorNetwork(t)
+	var requestCount atomic.Int32
+	var started sync.WaitGroup
+	started.Add(streamCount)
+	n.adjustConfig = func(config *sponsornode.Config) {
+		config.WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == apiv1connect.IssuerServiceIssueTicketsProcedure {
+					requestCount.Add(1)
+					started.Wait()
+				}
+				next.ServeHTTP(writer, request)
+			})
+		}
+	}
+	n.restartIssuers()
+	token, errs := n.newToken(time.Hour, 0), make([]error, streamCount)
+	var joins sync.WaitGroup
+	for index := range errs {
+		session := n.pool.NewSession(n.addresses[0], n.sponsor.Key.Public(), []string{"quotes", "missing"}[index%2], identity.GenerateKey())
+		joins.Go(func() {
+			started.Done()
+			_, errs[index] = session.RequestGrant(t.Context(), token)
+		})
+	}
+	joins.Wait()
+	for index, err := range errs {
+		require.ErrorIs(t, err, []error{nil, issuerclient.ErrUnknownStream}[index%2])
+	}
+	require.Less(t, requestCount.Load(), int32(streamCount/5))
 }

@@ -123,9 +123,13 @@ func (n *sponsorNetwork) newToken(lifetime time.Duration, withholdingLimit float
 	return token
 }
 
-// newSession starts at issuer 0. The stream's home is issuer 1.
+// newSession starts at issuer 0.
 func (n *sponsorNetwork) newSession(pinnedKey identity.PrivateKey) *issuerclient.Session {
 	return n.pool.NewSession(n.addresses[0], pinnedKey.Public(), "quotes", identity.GenerateKey())
+}
+
+func (n *sponsorNetwork) getIssuer(index int) issuerclient.Issuer {
+	return issuerclient.Issuer{Address: n.addresses[index], Trust: issuerclient.Trust{ServiceKey: n.sponsor.ServiceKey.Public()}}
 }
 
 func (n *sponsorNetwork) requireGrant(session *issuerclient.Session, token string) *apiv1.Grant {
@@ -138,13 +142,13 @@ func TestGrantEndsWithItsToken(t *testing.T) {
 	n := startSponsorNetwork(t)
 	short := n.requireGrant(n.newSession(n.sponsor.Key), n.newToken(time.Minute, 0))
 	require.LessOrEqual(t, short.Ticket.ExpiresAtMs, time.Now().Add(time.Minute).UnixMilli())
-	require.Nil(t, short.ReserveTicket)
+	require.Nil(t, short.LongTicket)
 	require.LessOrEqual(t, len(short.PayloadKeys), 2)
 	require.Zero(t, short.MinReceiptMillionths)
 
 	long := n.requireGrant(n.newSession(n.sponsor.Key), n.newToken(100*time.Hour, 50))
-	require.Equal(t, long.TimeMs+issuer.MaxTicketLifetime.Milliseconds(), long.ReserveTicket.ExpiresAtMs)
-	require.True(t, long.ReserveTicket.Reserve)
+	require.Equal(t, long.TimeMs+issuer.MaxTicketLifetime.Milliseconds(), long.LongTicket.ExpiresAtMs)
+	require.True(t, long.LongTicket.BestEffort)
 	require.InDelta(t, 25, len(long.PayloadKeys), 1)
 	require.Positive(t, long.MinReceiptMillionths)
 
@@ -177,17 +181,17 @@ func TestRestartedIssuerTakesAReceiptAfterARenewal(t *testing.T) {
 		return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
 	})
 	n.requireGrant(session, token)
-	require.NoError(t, session.SubmitReceipt(n.NewContext(), receipt))
+	n.WaitUntil("the counter has the renewal", func() bool { return session.SubmitReceipt(n.NewContext(), receipt) == nil })
 }
 
-func TestAnyIssuerServesAStreamWhoseHomeIsDown(t *testing.T) {
+func TestAnyIssuerRenewsATicket(t *testing.T) {
 	n := startSponsorNetwork(t)
 	session, token := n.newSession(n.sponsor.Key), n.newToken(time.Hour, 0)
 	first := n.requireGrant(session, token)
-	n.stopIssuer[1]()
-	require.Equal(t, first.Ticket.Slot, n.requireGrant(session, token).Ticket.Slot)
-	joined := n.requireGrant(n.newSession(n.sponsor.Key), token)
-	require.Contains(t, joined.PayloadKeys, first.PayloadKeys[len(first.PayloadKeys)-1])
+	n.stopIssuer[0]()
+	renewed := n.requireGrant(session, token)
+	require.Equal(t, first.Ticket.Slot, renewed.Ticket.Slot)
+	require.Contains(t, renewed.PayloadKeys, first.PayloadKeys[len(first.PayloadKeys)-1])
 }
 
 func TestSessionsFollowAReplacedServiceKey(t *testing.T) {
@@ -204,10 +208,11 @@ func TestSessionsFollowAReplacedServiceKey(t *testing.T) {
 	require.ErrorIs(t, err, issuerclient.ErrUntrusted)
 }
 
-func TestVersion1ClientIsToldToUpgrade(t *testing.T) {
+func TestClientOfAnotherVersionIsToldToUpgrade(t *testing.T) {
 	n := startSponsorNetwork(t)
-	home := issuerclient.Issuer{Address: n.addresses[1], Trust: issuerclient.Trust{ServiceKey: n.sponsor.ServiceKey.Public()}}
-	_, err := issuerclient.Call(n.NewContext(), n.pool, home, apiv1connect.IssuerServiceClient.IssueTicket, &apiv1.IssueTicketRequest{StreamName: "quotes"})
+	_, err := issuerclient.Call(n.NewContext(), n.pool, n.getIssuer(0), apiv1connect.IssuerServiceClient.IssueTicket, &apiv1.IssueTicketRequest{StreamName: "quotes"})
+	require.ErrorContains(t, err, "upgrade the client")
+	_, err = issuerclient.Call(n.NewContext(), n.pool, n.getIssuer(0), apiv1connect.IssuerServiceClient.IssueTickets, &apiv1.IssueTicketsRequest{WireVersion: ticket.WireVersion + 1})
 	require.ErrorContains(t, err, "upgrade the client")
 }
 

@@ -9,14 +9,20 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// recordAudience replaces the report of one issuer of an open stream. Before rules 3 every report is the home issuer's.
+// hasOneCounter is true under rules 4: one issuer counts all of a sponsor's subscribers, so each report is a whole audience.
+func (s *State) hasOneCounter() bool { return s.rules.version >= 4 }
+
+// recordAudience replaces the audience of an open stream or, under rules 3, one issuer's part of it.
 func (s *State) recordAudience(reported *stream, issuerIndex uint32, audience *apiv1.Audience) {
 	report := &apiv1.IssuerAudience{
 		IssuerIndex: issuerIndex, ReportedAtMs: s.getReportTimeMs(), SubscriberCounts: slices.Clone(audience.SubscriberCounts),
 		UnweightedCount: audience.UnweightedCount, WebsocketPercent: audience.WebsocketPercent, CoveredPercent: audience.CoveredPercent,
 	}
 	home, others := s.splitAudience(reported.Record)
-	if !s.rules.sumsIssuerAudiences || issuerIndex == home.IssuerIndex {
+	if s.hasOneCounter() {
+		others = nil
+	}
+	if !s.rules.sumsIssuerAudiences || s.hasOneCounter() || issuerIndex == home.IssuerIndex {
 		home, reported.Record.AudienceReportedAtMs = report, report.ReportedAtMs
 	} else {
 		others = append(slices.DeleteFunc(others, func(other *apiv1.IssuerAudience) bool { return other.IssuerIndex == issuerIndex }), report)
@@ -40,7 +46,7 @@ func (s *State) splitAudience(record *apiv1.Stream) (home *apiv1.IssuerAudience,
 // reassignAudiences precedes a change to issuerCount issuers, and changes no sum. A report stays with its issuer, or goes
 // to the stream's new home if that issuer is removed.
 func (s *State) reassignAudiences(owner *sponsor, issuerCount uint32) {
-	if !s.rules.sumsIssuerAudiences || issuerCount == 0 || int(issuerCount) == len(owner.Services.GetIssuerAddresses()) {
+	if !s.rules.sumsIssuerAudiences || s.hasOneCounter() || issuerCount == 0 || int(issuerCount) == len(owner.Services.GetIssuerAddresses()) {
 		return
 	}
 	for _, id := range owner.streamIDs {

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -112,7 +113,9 @@ func (s *State) addHeartbeats(record *apiv1.Stream) *apiv1.Stream {
 
 func (s *State) getConfirmationTimesMs(record *apiv1.Stream) (rateMs, audienceMs int64) {
 	if heartbeats := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; len(heartbeats) > 0 {
-		audienceMs = heartbeats[int(record.Id)%len(heartbeats)]
+		if audienceMs = heartbeats[int(record.Id)%len(heartbeats)]; s.hasOneCounter() {
+			audienceMs = slices.Max(heartbeats)
+		}
 	}
 	for _, report := range record.IssuerAudiences {
 		audienceMs = max(audienceMs, s.getAudienceTimeMs(record, report))

@@ -9,6 +9,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -115,8 +116,22 @@ func newSecret(agreementKey Key, other identity.PublicKey, salt [sha256.Size]byt
 
 // DeriveKey returns the key of the stream with the given scope for hour.
 func (s Secret) DeriveKey(scope protocol.StreamScope, hour Hour) (ID, Key) {
-	info := binary.BigEndian.AppendUint32(append([]byte(keyLabel), scope[:]...), uint32(hour))
-	return ID(binary.BigEndian.Uint32(s.salt[:]))<<32 | ID(hour), deriveKey(s.shared[:], s.salt[:], string(info))
+	id, keys := s.DeriveKeys(scope, hour, hour)
+	return id, keys[0]
+}
+
+// DeriveKeys returns the keys of the hours from first to last, and the ID of the first. Each is one block of HKDF-Expand,
+// which is written out because crypto/hkdf would repeat the extraction and the HMAC's key schedule, at five times the cost.
+func (s Secret) DeriveKeys(scope protocol.StreamScope, first, last Hour) (firstID ID, keys []Key) {
+	extracted, _ := hkdf.Extract(sha256.New, s.shared[:], s.salt[:]) // Fails only for a short secret in FIPS mode.
+	expander, info := hmac.New(sha256.New, extracted), append(append(make([]byte, 0, 64), keyLabel...), scope[:]...)
+	keys = make([]Key, max(0, int64(last)-int64(first)+1))
+	for index := range keys {
+		expander.Reset()
+		expander.Write(append(binary.BigEndian.AppendUint32(info, uint32(first)+uint32(index)), 1))
+		expander.Sum(keys[index][:0])
+	}
+	return ID(binary.BigEndian.Uint32(s.salt[:]))<<32 | ID(first), keys
 }
 
 func deriveKey(secret, salt []byte, info string) Key {

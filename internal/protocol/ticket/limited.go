@@ -1,11 +1,7 @@
 package ticket
 
 import (
-	"encoding/binary"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
@@ -25,23 +21,6 @@ func ListBatchLimits(batchCount uint32) (limits []uint32, isCovered bool) {
 		}
 	}
 	return batchLimits[:], false
-}
-
-// The signed payload is the ticket's payload (80) | batch limit (4) | relay ID (4), with big-endian integers.
-func (s Stream) encodeLimitedTicket(ticket *apiv1.Ticket) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(s.encodeTicket(ticket), ticket.GetBatchLimit()), ticket.GetRelayId())
-}
-
-// IssueLimited returns, for each of limits, a ticket with the slot, subscriber key and expiry of model.
-func (s Stream) IssueLimited(serviceKey identity.PrivateKey, model *apiv1.Ticket, relay protocol.RelayID, limits []uint32) (tickets []*apiv1.Ticket) {
-	for _, limit := range limits {
-		ticket := &apiv1.Ticket{
-			StreamId: uint32(s.ID), Slot: model.GetSlot(), SubscriberKey: model.GetSubscriberKey(), ExpiresAtMs: model.GetExpiresAtMs(), BatchLimit: limit, RelayId: uint32(relay),
-		}
-		ticket.Signature = serviceKey.Sign(limitedDomain, s.Network, s.encodeLimitedTicket(ticket))
-		tickets = append(tickets, ticket)
-	}
-	return tickets
 }
 
 // Series selects the ticket that a subscription shows its primary relay. Subscribers and auditors share it. Only the

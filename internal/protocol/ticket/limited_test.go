@@ -1,6 +1,7 @@
 package ticket_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,23 +13,62 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
-func TestLimitOfATicketCannotBeAltered(t *testing.T) {
+func TestStageOfATicketCannotBeAltered(t *testing.T) {
 	key := identity.GenerateKey()
-	signer := ticket.Stream{ID: 1, ServiceKeys: []identity.PublicKey{key.Public()}}
-	limited := signer.IssueLimited(key, &apiv1.Ticket{SubscriberKey: key.Public().Bytes()}, 7, []uint32{48})[0]
-	_, err := signer.Authenticate(limited)
-	require.NoError(t, err)
-	for name, alterTicket := range map[string]func(*apiv1.Ticket){
-		"removed": func(altered *apiv1.Ticket) { altered.BatchLimit = 0 },
-		"raised":  func(altered *apiv1.Ticket) { altered.BatchLimit++ },
-		"relay":   func(altered *apiv1.Ticket) { altered.RelayId++ },
-		"reserve": func(altered *apiv1.Ticket) { altered.Reserve = true },
-	} {
-		altered := limited.CloneVT()
-		alterTicket(altered)
-		_, err := signer.Authenticate(altered)
-		require.ErrorIs(t, err, ticket.ErrInvalid, name)
+	signer, terms := ticket.Stream{ID: 1, ServiceKeys: []identity.PublicKey{key.Public()}}, ticket.NewTerms(1, key.Public(), 7, 100)
+	terms.LongExpiry = 200
+	chain := signer.IssueChain(key, terms)
+	require.True(t, chain[len(chain)-1].BestEffort)
+	for index, stage := range chain {
+		_, err := signer.Authenticate(stage)
+		require.NoError(t, err)
+		for name, alterTicket := range map[string]func(*apiv1.Ticket){
+			"limit":       func(altered *apiv1.Ticket) { altered.BatchLimit ^= 48 },
+			"expiry":      func(altered *apiv1.Ticket) { altered.ExpiresAtMs++ },
+			"relay":       func(altered *apiv1.Ticket) { altered.RelayId++ },
+			"tag":         func(altered *apiv1.Ticket) { altered.RevocationTag++ },
+			"best effort": func(altered *apiv1.Ticket) { altered.BestEffort = !altered.BestEffort },
+			"next stage without its hash": func(altered *apiv1.Ticket) {
+				next := chain[(index+1)%len(chain)]
+				altered.EarlierStages, altered.BatchLimit, altered.ExpiresAtMs, altered.BestEffort = next.EarlierStages, next.BatchLimit, next.ExpiresAtMs, next.BestEffort
+			},
+		} {
+			altered := stage.CloneVT()
+			alterTicket(altered)
+			_, err := signer.Authenticate(altered)
+			require.ErrorIs(t, err, ticket.ErrInvalid, "stage %d, %s", index, name)
+		}
 	}
+}
+
+func TestAuditorsStageDiffersFromASubscribersOnlyInSecretValues(t *testing.T) {
+	key, otherKey, stream := identity.GenerateKey(), identity.GenerateKey(), ticket.Stream{ID: 1}
+	subscriber := ticket.NewTerms(1, key.Public(), 7, 100)
+	auditor := subscriber
+	subscriber.LongExpiry, subscriber.RevocationTag, auditor.Limits, auditor.IsUnlimited = 200, 9, auditor.Limits[:2], false
+	for index, shown := range stream.IssueChain(key, auditor) {
+		expected := stream.IssueChain(key, subscriber)[index]
+		require.NotEqual(t, expected.NextHash, stream.IssueChain(otherKey, subscriber)[index].NextHash, "a relay can recompute the hidden stages")
+		require.NotZero(t, shown.RevocationTag)
+		require.Equal(t, expected.SizeVT(), shown.SizeVT())
+		expected.NextHash, expected.RevocationTag, expected.Signature = shown.NextHash, shown.RevocationTag, shown.Signature
+		require.True(t, expected.EqualVT(shown))
+	}
+}
+
+func TestReportWithTheLongestTicketIsWithinTheSizeLimit(t *testing.T) {
+	key := identity.GenerateKey()
+	stream, terms := ticket.Stream{ID: math.MaxUint32, ServiceKeys: []identity.PublicKey{key.Public()}}, ticket.NewTerms(1, key.Public(), math.MaxUint32, math.MaxInt64-1)
+	terms.LongExpiry, terms.IsBestEffort = math.MaxInt64, true
+	chain := stream.IssueChain(key, terms)
+	report := &apiv1.Receipt{
+		Ticket: chain[len(chain)-1], RelayId: math.MaxUint32, ReceivedCount: math.MaxUint32, MissedCount: math.MaxUint32, Head: math.MaxUint64, SignedAtMs: -1,
+		SubscriptionAgeMs: -1, Unavailable: true, Websocket: true, ReportRight: &apiv1.ReportRight{ExpiresAtMs: math.MaxInt64},
+	}
+	stream.SignReportRight(key, report.Ticket, report.ReportRight)
+	stream.SignReceipt(key, report)
+	_, err := stream.VerifyReceipt(report, 0)
+	require.NoError(t, err)
 }
 
 func TestOnlyThePublishersProgressAdvancesASeries(t *testing.T) {

@@ -19,7 +19,7 @@ const MaxNonceSize = 32
 
 // maxReceiptSize is above the size of any receipt without unknown fields. Those are unsigned, and would let one
 // subscriber push a whole batch of forwarded reports past the sentinel's request limit.
-const maxReceiptSize = 400
+const maxReceiptSize = 550
 
 // The signed payload is the ticket's payload (80) | relay ID (4) | received count (4) | missed count (4) | head (8) |
 // signing time (8) | subscription age (8) | flags (1: unavailable, 2: WebSocket) | nonce, with big-endian integers.

@@ -17,9 +17,7 @@ import (
 const WireVersion = 3
 
 const (
-	ticketDomain  identity.Domain = "ticket.2"
-	reserveDomain identity.Domain = "reserve-ticket"
-	limitedDomain identity.Domain = "limited-ticket"
+	ticketDomain  identity.Domain = "ticket.3"
 	proofDomain   identity.Domain = "ticket-proof"
 	releaseDomain identity.Domain = "ticket-release"
 )
@@ -65,36 +63,17 @@ func (s Stream) isSignedByIssuer(domain identity.Domain, payload, signature []by
 	return slices.ContainsFunc(s.ServiceKeys, func(key identity.PublicKey) bool { return key.Verify(domain, s.Network, payload, signature) })
 }
 
-// Issue returns a ticket signed by serviceKey.
-func (s Stream) Issue(serviceKey identity.PrivateKey, slot protocol.Slot, subscriber identity.PublicKey, expiry protocol.Timestamp) *apiv1.Ticket {
-	ticket := &apiv1.Ticket{StreamId: uint32(s.ID), Slot: uint64(slot), SubscriberKey: subscriber.Bytes(), ExpiresAtMs: int64(expiry)}
-	ticket.Signature = serviceKey.Sign(ticketDomain, s.Network, s.encodeTicket(ticket))
-	return ticket
-}
-
-// IssueReserve returns the reserve ticket for the holder of short.
-func (s Stream) IssueReserve(serviceKey identity.PrivateKey, short *apiv1.Ticket, expiry protocol.Timestamp) *apiv1.Ticket {
-	ticket := &apiv1.Ticket{StreamId: uint32(s.ID), Slot: short.GetSlot(), SubscriberKey: short.GetSubscriberKey(), ExpiresAtMs: int64(expiry), Reserve: true}
-	ticket.Signature = serviceKey.Sign(reserveDomain, s.Network, s.encodeTicket(ticket))
-	return ticket
-}
-
 // Authenticate checks the ticket's signature but not its expiry, and returns its subscriber key.
 func (s Stream) Authenticate(ticket *apiv1.Ticket) (identity.PublicKey, error) {
 	subscriber, err := identity.NewPublicKey(ticket.GetSubscriberKey())
 	if err != nil {
 		return identity.PublicKey{}, fmt.Errorf("%w: subscriber_key: %w", ErrInvalid, err)
 	}
-	domain, payload := ticketDomain, s.encodeTicket(ticket)
-	if ticket.GetReserve() {
-		domain = reserveDomain
-	} else if ticket.GetBatchLimit() > 0 {
-		domain = limitedDomain
+	if len(ticket.GetEarlierStages()) >= maxStageCount || len(ticket.GetNextHash()) != hashSize {
+		return identity.PublicKey{}, fmt.Errorf("%w: %d earlier_stages and a next_hash of %d bytes, expected fewer than %d and %d bytes",
+			ErrInvalid, len(ticket.GetEarlierStages()), len(ticket.GetNextHash()), maxStageCount, hashSize)
 	}
-	if ticket.GetBatchLimit() > 0 {
-		payload = s.encodeLimitedTicket(ticket)
-	}
-	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(domain, payload, ticket.GetSignature()) {
+	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(ticketDomain, s.encodeChain(ticket), ticket.GetSignature()) {
 		return identity.PublicKey{}, fmt.Errorf("%w: not signed for stream %d by service key %s", ErrInvalid, s.ID, s.ServiceKeys)
 	}
 	return subscriber, nil

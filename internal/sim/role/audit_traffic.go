@@ -49,8 +49,6 @@ func (e *environment) countAuditCalls(next http.Handler) http.Handler {
 		case path == apiv1connect.IssuerServiceSubmitReceiptProcedure:
 			e.recorder.AddAuditMessages(record.AuditWithholdingReceipt, record.MessagesPerCall)
 			e.addAuditBytes(int(max(0, request.ContentLength)) + record.CallOverheadBytes)
-		case path == apiv1connect.IssuerServiceForwardClaimsProcedure:
-			e.recorder.AddAuditMessages(record.AuditWithholdingReceipt, record.MessagesPerCall)
 		case strings.Contains(path, apiv1connect.SentinelServiceName):
 			e.recorder.AddAuditMessages(record.AuditSentinelCall, record.MessagesPerCall)
 		}

@@ -98,10 +98,34 @@ func (a Access) validate() error {
 	return nil
 }
 
+// tokenVerifier verifies each token of one watchlist once.
+type tokenVerifier struct {
+	access Access
+	// claims and err are the result for token, unless that is empty.
+	token  string
+	claims Claims
+	err    error
+}
+
 // authorizeStream returns the claims of a token that admits to streamName at now.
-func (a Access) authorizeStream(ctx context.Context, token, streamName string, now time.Time) (Claims, error) {
+func (v *tokenVerifier) authorizeStream(ctx context.Context, token, streamName string, now time.Time) (Claims, error) {
+	if token != v.token || token == "" {
+		v.token = token
+		v.claims, v.err = v.access.authenticateToken(ctx, token, now)
+	}
+	matchesStream := func(pattern string) bool {
+		prefix, isPrefix := strings.CutSuffix(pattern, "*")
+		return pattern == streamName || (isPrefix && strings.HasPrefix(streamName, prefix))
+	}
+	if v.err == nil && !slices.ContainsFunc(v.claims.Streams, matchesStream) {
+		return Claims{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the token's streams claim %q does not match %q", v.claims.Streams, streamName))
+	}
+	return Claims{Subject: v.claims.Subject, Expiry: v.claims.Expiry, WithholdingLimit: v.claims.WithholdingLimit}, v.err
+}
+
+func (a Access) authenticateToken(ctx context.Context, token string, now time.Time) (Claims, error) {
 	if a.IsPublic {
-		return Claims{Expiry: now.Add(MaxTicketLifetime)}, nil
+		return Claims{Streams: []string{"*"}, Expiry: now.Add(MaxTicketLifetime)}, nil
 	}
 	if token == "" {
 		return Claims{}, connect.NewError(connect.CodeUnauthenticated, errors.New("a token from the sponsor is required"))
@@ -116,14 +140,7 @@ func (a Access) authorizeStream(ctx context.Context, token, streamName string, n
 	if err != nil {
 		return Claims{}, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	isAllowed := slices.ContainsFunc(claims.Streams, func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return pattern == streamName || (isPrefix && strings.HasPrefix(streamName, prefix))
-	})
-	if !isAllowed {
-		return Claims{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the token's streams claim %q does not match %q", claims.Streams, streamName))
-	}
-	return Claims{Subject: claims.Subject, Expiry: claims.ExpiresAt.Time, WithholdingLimit: claims.WithholdingLimit}, nil
+	return Claims{Subject: claims.Subject, Streams: claims.Streams, Expiry: claims.ExpiresAt.Time, WithholdingLimit: claims.WithholdingLimit}, nil
 }
 
 // verifyToken returns mayHaveNewKey for a token whose only fault is that none of the present TokenKeys verifies it.

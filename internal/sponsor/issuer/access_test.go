@@ -33,7 +33,7 @@ func signToken(t *testing.T, method jwt.SigningMethod, key any, changes jwt.MapC
 }
 
 func getRefusalCode(t *testing.T, access Access, token, streamName string) connect.Code {
-	if _, err := access.authorizeStream(t.Context(), token, streamName, time.Now()); err != nil {
+	if _, err := (&tokenVerifier{access: access}).authorizeStream(t.Context(), token, streamName, time.Now()); err != nil {
 		return connect.CodeOf(err)
 	}
 	return 0
@@ -44,7 +44,7 @@ func TestTokenAdmitsToItsStreamsWithItsLimit(t *testing.T) {
 	token, err := NewToken(secret, Claims{Subject: "alice", Streams: []string{"scores", "quotes/*"}, Expiry: time.Unix(1<<32, 0), WithholdingLimit: 2.5})
 	require.NoError(t, err)
 	for _, name := range []string{"scores", "quotes/eur"} {
-		claims, err := access.authorizeStream(t.Context(), token, name, time.Now())
+		claims, err := (&tokenVerifier{access: access}).authorizeStream(t.Context(), token, name, time.Now())
 		require.NoError(t, err)
 		require.Equal(t, Claims{Subject: "alice", Expiry: time.Unix(1<<32, 0), WithholdingLimit: 2.5}, claims)
 	}
@@ -127,7 +127,7 @@ func FuzzAuthorizeStream(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(token, "scores")
 	f.Fuzz(func(t *testing.T, token, streamName string) {
-		if claims, err := (Access{TokenSecrets: [][]byte{secret}}).authorizeStream(t.Context(), token, streamName, time.Now()); err == nil {
+		if claims, err := (&tokenVerifier{access: Access{TokenSecrets: [][]byte{secret}}}).authorizeStream(t.Context(), token, streamName, time.Now()); err == nil {
 			require.Equal(t, []string{"alice", "scores"}, []string{claims.Subject, streamName})
 		}
 	})

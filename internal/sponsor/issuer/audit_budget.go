@@ -68,7 +68,7 @@ func (t *budgetTable) chargeTicket(budget auditBudget, price float64, now protoc
 
 // getTicketPrice returns the audit messages that a ticket of stream with batchLimit is charged.
 func (i *Issuer) getTicketPrice(stream protocol.StreamID, batchLimit uint32) float64 {
-	return audit.GetTicketPrice(float64(i.audiences.getMessagesPerEpoch(stream))/i.epochLength.Seconds(), batchLimit)
+	return audit.GetTicketPrice(float64(i.counter.GetMessagesPerEpoch(stream))/i.epochLength.Seconds(), batchLimit)
 }
 
 // getPeerBudget returns what the sponsor's deliveries at relay let it spend as a stream peer. A sentinel that
@@ -79,21 +79,6 @@ func (i *Issuer) getPeerBudget(routes *routeTable, relay protocol.RelayID) audit
 		func(ctx context.Context, address string) bool {
 			return i.config.Peers.CheckHandshake(ctx, i.config.ServiceKey.Public(), address)
 		})
-	capacity, refillPerEpoch := audit.GetPeerBudget(i.audiences.getDeliveries(relay), isWatched)
+	capacity, refillPerEpoch := audit.GetPeerBudget(i.counter.GetDeliveries(relay), isWatched)
 	return auditBudget{budgetID{relay: relay}, capacity, refillPerEpoch / i.epochLength.Seconds()}
-}
-
-func (t *audienceTable) getMessagesPerEpoch(stream protocol.StreamID) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.reported[stream].messagesPerEpoch
-}
-
-func (t *audienceTable) getDeliveries(relay protocol.RelayID) float64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if load := t.loads[relay]; load != nil {
-		return load.deliveryWeight
-	}
-	return 0
 }

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,15 +17,16 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
 // controlCount is the number of relays in a batch's route. A whole route is as large as a dozen tickets.
 const controlCount = 3
 
-// IssueAuditTickets implements the RPC of that name. Audit tickets take no lease and are not part of an audience, so
-// every issuer issues them for all of the sponsor's streams.
+// IssueAuditTickets implements the RPC of that name. Audit tickets are not part of an audience.
 func (i *Issuer) IssueAuditTickets(ctx context.Context, request *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
 	caller, err := transport.GetCallerKey(ctx)
 	if err != nil {
@@ -111,11 +113,11 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 func (i *Issuer) signAuditTickets(caller identity.PublicKey, budget auditBudget, order *apiv1.AuditTicketOrder, route *apiv1.StreamRoute, position int) (tickets []*apiv1.Ticket, err error) {
 	stream, now, isSponsor := ticket.NewStream(i.network, route), i.getTime(), caller == i.config.ServiceKey.Public()
 	target, capacity := protocol.RelayID(route.GetRelays()[position].GetRelayId()), protocol.GetRelayCapacity(route.GetRelays()[position].GetCapacity())
-	keyLimit := int(auditCapacityShare*float64(capacity)) / max(1, len(route.GetIssuerAddresses()))
+	keyLimit := int(capacity) * (100 - rules.SubscriberCapacityPercent) / 100 / max(1, len(route.GetIssuerAddresses()))
 	batchLimits, isCovered := ticket.ListBatchLimits(order.GetBatchCount())
 	price := i.getTicketPrice(stream.ID, slices.Max(batchLimits))
 	// Where tokens are short, so are subscribers' tickets. The sentinel renews its own with a quarter of their life left.
-	accessDuration := max(i.audiences.getAccessDuration(stream.ID), 4*minTicketLifetime)
+	accessDuration := max(cmp.Or(i.placer.GetAccessDuration(stream.ID), MaxTicketLifetime), 4*minTicketLifetime)
 	if !isSponsor { // A relay keeps a ticket for up to half an epoch, and its sample needs up to another.
 		accessDuration = max(accessDuration, i.epochLength*3/2+minTicketLifetime)
 	}
@@ -132,10 +134,11 @@ func (i *Issuer) signAuditTickets(caller identity.PublicKey, budget auditBudget,
 			i.tickets.WithLabelValues("refused").Inc()
 			continue
 		}
-		model := &apiv1.Ticket{Slot: uint64(slot), SubscriberKey: key, ExpiresAtMs: int64(expiry)}
-		if tickets = append(tickets, stream.IssueLimited(i.config.ServiceKey, model, target, batchLimits)...); isSponsor && !isCovered {
-			tickets = append(tickets, stream.Issue(i.config.ServiceKey, slot, subscriber, expiry))
+		terms := ticket.Terms{Slot: slot, Subscriber: subscriber, Relay: target, Limits: batchLimits, IsUnlimited: isSponsor && !isCovered, Expiry: expiry}
+		if terms.IsUnlimited { // A subscriber's ticket names the holder of its position, also at a backup.
+			terms.Relay = audience.FindLiableRelay(route, slot, false)
 		}
+		tickets = append(tickets, stream.IssueChain(i.config.ServiceKey, terms)...)
 		i.tickets.WithLabelValues("audit").Inc()
 	}
 	return tickets, nil
@@ -148,7 +151,7 @@ func drawAuditSlot(position, positionCount int, isBackup bool) protocol.Slot {
 			return slot
 		}
 	}
-	return drawSlot(position, positionCount)
+	return audience.NewSlot(position, positionCount, rand.Uint64())
 }
 
 // newAuditRoute returns what verifies the frames of route, with up to controlCount random relays other than target.

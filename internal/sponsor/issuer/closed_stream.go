@@ -60,18 +60,18 @@ func (i *Issuer) confirmClosures(ctx context.Context) {
 }
 
 // checkClosure refuses the renewal of a subscription whose stream has closed. If the issuer or the request has a route of
-// the stream, the error has a Grant as its detail, with which the subscriber reads the remaining messages.
-func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *apiv1.IssueTicketRequest, claims Claims, now protocol.Timestamp) error {
+// the stream, it also returns a grant, with which the subscriber reads the remaining messages.
+func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *apiv1.IssueTicketRequest, claims Claims, now protocol.Timestamp) (*apiv1.Grant, error) {
 	closed := i.findClosedStream(routes, request)
 	if closed == nil {
-		return nil
+		return nil, nil
 	}
 	record, err := i.getClosedRecord(ctx, closed)
 	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("stream %q has left this issuer's view of the ledger: %w", request.GetStreamName(), err))
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("stream %q has left this issuer's view of the ledger: %w", request.GetStreamName(), err))
 	}
 	if record == nil || record.GetSponsorId() != cmp.Or(closed.route.GetSponsorId(), routes.GetOwnSponsor().GetId()) || record.GetSettings().GetName() != request.GetStreamName() {
-		return nil
+		return nil, nil
 	}
 	refusal := connect.NewError(connect.CodeNotFound, fmt.Errorf("sponsor %q has closed stream %q", routes.GetOwnSponsor().GetName(), request.GetStreamName()))
 	known := closed.route
@@ -79,18 +79,14 @@ func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *
 		known = held
 	}
 	if known == nil {
-		return refusal
+		return nil, refusal
 	}
 	route, isFinal := applyLastKeys(known, record, routes.GetOwnSponsor())
 	if grant := i.issueFinalGrant(request, claims, route, now); grant != nil && (isFinal || request.GetPreviousRoute() != nil) {
 		grant.LaunchTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), !isFinal
-		detail, err := connect.NewErrorDetail(grant)
-		if err != nil {
-			return connect.NewError(connect.CodeInternal, err)
-		}
-		refusal.AddDetail(detail)
+		return grant, refusal
 	}
-	return refusal
+	return nil, refusal
 }
 
 // findClosedStream returns nil unless the stream of the request's previous ticket may have closed.
@@ -193,7 +189,6 @@ func (i *Issuer) issueFinalGrant(request *apiv1.IssueTicketRequest, claims Claim
 		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, KeepsPreviousTickets: isKeyUnknownToRelays,
 		Ticket: stream.Issue(i.config.ServiceKey, protocol.Slot(previous.GetSlot()), subscriber, now.Add(duration)),
 		TimeMs: int64(now), RenewAtMs: int64(now.Add(duration * 3 / 4)), PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, 0),
-		MinReceiptMillionths: i.audiences.getMinReceiptMillionths(protocol.StreamID(route.GetStreamId()), subscriber),
 	}
 	if request.GetWebsocket() {
 		stream.SignGrantKeys(i.config.ServiceKey, grant)

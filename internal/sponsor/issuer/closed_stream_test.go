@@ -14,7 +14,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
-	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
@@ -39,7 +38,7 @@ func TestClosureThatTheIssuerSawOutlastsTheLedger(t *testing.T) {
 		return exists && closed.(*closedStream).record.Load() != nil
 	})
 	cluster.StopNode(1)
-	_, err = issuer.IssueTicket(t.Context(), &apiv1.IssueTicketRequest{StreamName: "quotes", WireVersion: ticket.WireVersion, PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
+	_, err = issuer.answerRequest(t.Context(), &tokenVerifier{access: issuer.config.Access}, &apiv1.IssueTicketRequest{StreamName: "quotes", PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
 	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
 }
 

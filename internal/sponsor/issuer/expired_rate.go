@@ -3,7 +3,6 @@ package issuer
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,9 +35,9 @@ func (i *Issuer) checkExpiredRates(ctx context.Context) {
 		}
 		var checks errgroup.Group
 		checks.SetLimit(maxCheckedStreams)
-		for _, route := range i.audiences.listExpiredRoutes(i.getRoutes().Routes) {
+		for _, route := range i.counter.ListExpiredRoutes(i.getRoutes().Routes) {
 			checks.Go(func() error {
-				i.audiences.setPublisherStopped(protocol.StreamID(route.GetStreamId()), i.hasPublisherStopped(ctx, route))
+				i.counter.SetPublisherStopped(protocol.StreamID(route.GetStreamId()), i.hasPublisherStopped(ctx, route))
 				return nil
 			})
 		}
@@ -88,28 +87,4 @@ func (i *Issuer) fetchSigningTime(ctx context.Context, route *apiv1.StreamRoute,
 		return time.Time{}, fmt.Errorf("head proof of relay %d: %w", relay.GetRelayId(), err)
 	}
 	return header.GetPublishTime(), nil
-}
-
-// listExpiredRoutes leaves out the streams without subscribers, whose rates weigh nothing.
-func (t *audienceTable) listExpiredRoutes(routes map[protocol.StreamID]*apiv1.StreamRoute) (expired []*apiv1.StreamRoute) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for stream, figures := range t.reported {
-		if figures.expiredRate > 0 && routes[stream] != nil && slices.ContainsFunc(figures.subscriberCounts, func(count uint32) bool { return count > 0 }) {
-			expired = append(expired, routes[stream])
-		}
-	}
-	return expired
-}
-
-// setPublisherStopped does nothing if the publisher has confirmed a rate meanwhile.
-func (t *audienceTable) setPublisherStopped(stream protocol.StreamID, isStopped bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if figures := t.reported[stream]; figures.expiredRate > 0 {
-		if figures.messagesPerEpoch = figures.expiredRate; isStopped {
-			figures.messagesPerEpoch = 0
-		}
-		t.reported[stream] = figures
-	}
 }

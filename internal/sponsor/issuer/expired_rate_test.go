@@ -16,10 +16,10 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
-	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
@@ -65,9 +65,9 @@ func TestExpiredRateWeighsReceiptsUntilAMajorityShowsNoRecentFrame(t *testing.T)
 	subscriberKey := identity.GenerateKey().Public().Bytes()
 	waitForRate := func(description string, expectedRate uint64) {
 		cluster.WaitUntil(description, func() bool {
-			_, err := issuer.IssueTicket(t.Context(), &apiv1.IssueTicketRequest{StreamName: "match", WireVersion: ticket.WireVersion, SubscriberKey: subscriberKey})
-			load, isKnown := issuer.audiences.measureStreamLoad(route, true)
-			return err == nil && isKnown && load.MessagesPerEpoch == expectedRate && load.IsPublisherStopped == (expectedRate == 0)
+			_, err := issuer.answerRequest(t.Context(), &tokenVerifier{access: issuer.config.Access}, &apiv1.IssueTicketRequest{StreamName: "match", SubscriberKey: subscriberKey})
+			_, loads, isKnown := issuer.counter.MeasureLoads(audience.Routes{stream: route}, nil, 0, 0)
+			return err == nil && isKnown && loads[0].MessagesPerEpoch == expectedRate && loads[0].IsPublisherStopped == (expectedRate == 0)
 		})
 	}
 

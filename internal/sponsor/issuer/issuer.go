@@ -1,6 +1,6 @@
-// Package issuer is a sponsor's ticket issuer: it admits subscribers and assigns their primary relays, issues audit
-// tickets, reports audiences to the ledger, and turns billed subscribers' receipts into withheld pay. It keeps working
-// from its cached view while the ledger is down.
+// Package issuer is a sponsor's ticket issuer. It signs subscribers' and auditors' tickets for any stream, and keeps working
+// from its cached view while the ledger is down. One of a sponsor's issuers is also its counter, which reports the
+// audiences to the ledger and turns billed subscribers' receipts into withheld pay.
 package issuer
 
 import (
@@ -24,6 +24,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
+	"github.com/streamjury/streamjury/internal/sponsor/claims"
 	"github.com/streamjury/streamjury/internal/sponsor/secretstore"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
@@ -33,8 +35,8 @@ const (
 	MaxTicketLifetime = 24 * time.Hour
 	// DefaultMaxTicketsPerSubject bounds one account's subscriptions that count on one stream.
 	DefaultMaxTicketsPerSubject = 64
-	// DefaultMaxTickets bounds one issuer's leases, which take about 300 bytes each.
-	DefaultMaxTickets = 4_000_000
+	// DefaultMaxTickets bounds the subscriptions that the counter holds, which take about 500 bytes each.
+	DefaultMaxTickets = 16_000_000
 
 	// ledgerTimeout is below a subscriber's request timeout, so that the subscriber learns the cause.
 	ledgerTimeout = 3 * time.Second
@@ -77,19 +79,17 @@ type Issuer struct {
 	network      protocol.NetworkID
 	epochLength  time.Duration
 	hasher       keyedHasher
-	audiences    *audienceTable
+	placer       *audience.Placer
+	counter      *audience.Counter
 	auditors     *auditorTable
 	budgets      *budgetTable
 	auditTickets *auditTicketTable
-	receipts     *receiptTable
+	claims       *claims.Store
 	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
 	tickets      *prometheus.CounterVec
 
-	replacedTickets *replacedTicketTable
-	// connectedPeers is the last result of probePeers, or nil.
-	connectedPeers atomic.Pointer[[]string]
-	// probeTimes maps an issuer's index to the time.Time of its last GetIssuerStatus call.
-	probeTimes sync.Map
+	sightings sightingQueue
+	election  election
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
@@ -112,35 +112,28 @@ func New(config Config) (*Issuer, error) {
 	secrets, _ := lru.New[identity.PublicKey, payloadkey.Secret](maxCachedSecrets) // It fails only for a size below 1.
 	issuer := &Issuer{
 		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey), budgets: newBudgetTable(),
-		audiences: newAudienceTable(config.MaxTickets, config.MaxTicketsPerSubject, getMaxLeaseDuration(epochLength)),
-		auditors:  newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(), replacedTickets: newReplacedTicketTable(),
-		receipts: newReceiptTable(config.Ledger.Genesis().GetParameters(), config.MaxTickets), secrets: secrets,
+		auditors: newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(), secrets: secrets, placer: audience.NewPlacer(),
+		counter: audience.NewCounter(audience.Limits{
+			MaxSubscriptions: config.MaxTickets, MaxAccountSubscriptions: config.MaxTicketsPerSubject, CountedDuration: getMaxLeaseDuration(epochLength),
+		}),
+		claims: claims.NewStore(claims.Config{
+			Parameters: config.Ledger.Genesis().GetParameters(), MaxReceipts: config.MaxTickets, Path: config.ClaimFile, IssuerIndex: config.ShardIndex, Logger: config.Logger,
+		}),
+		sightings: sightingQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, audit or refused.",
+			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused.",
 		}, []string{"outcome"}),
-	}
-	if config.ClaimFile != "" {
-		issuer.receipts.setFiles(newClaimFiles(config.ClaimFile, config.Logger))
 	}
 	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}})
 	issuer.getRoutes() // The view's cache may have the last route of a stream that its first update removes.
 	return issuer, nil
 }
 
-// Run expires tickets, reports audiences and submits withheld pay until ctx ends.
+// Run does everything but serve requests, until ctx ends.
 func (i *Issuer) Run(ctx context.Context) {
-	defer i.receipts.saveClaims()
+	defer i.claims.Save()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	submissionTicks, deliveryTicks, announcementTicks := make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
-	defer close(submissionTicks)
-	defer close(deliveryTicks)
-	defer close(announcementTicks)
-	tasks.Go(func() { i.announceReplacedTickets(ctx, announcementTicks) })
-	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
-	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
-	tasks.Go(func() { i.reportAudiences(ctx) })
-	tasks.Go(func() { i.probePeers(ctx) })
 	tasks.Go(func() { i.checkExpiredRates(ctx) })
 	tasks.Go(func() { i.followRoutes(ctx) })
 	tasks.Go(func() { i.confirmClosures(ctx) })
@@ -153,21 +146,27 @@ func (i *Issuer) Run(ctx context.Context) {
 		tasks.Go(func() { i.fetchMissingSecrets(ctx) })
 		tasks.Go(func() { i.maintainKeyEscrow(ctx) })
 	}
-	if err := i.receipts.loadClaims(); err != nil {
+	tickTime, loads, err := i.claims.Load()
+	if err != nil {
 		i.config.Logger.Warn("some receipts from before the restart withhold no pay", "error", err)
 	}
-	i.audiences.setPreviousLoads(i.receipts.takeLastLoggedTick(), i.getTime())
+	if i.getTime().Sub(tickTime) <= getMaxLeaseDuration(i.epochLength) {
+		i.counter.SetPreviousLoads(loads)
+	}
+	i.electCounter(ctx)
+	submissionTicks := make(chan struct{}, 1)
+	defer close(submissionTicks)
+	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
+	tasks.Go(func() { i.followCounter(ctx) })
+	tasks.Go(func() { i.sendSightings(ctx) })
+	tasks.Go(func() { i.reportAudiences(ctx) })
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
-		i.audiences.refreshLoads(routes.Routes, routes.reportsAudience, now)
+		i.counter.RunTick(routes.Routes, now)
+		i.claims.RunTick(i.counter, routes.Routes, routes.Status, now)
+		i.placer.RemoveExpired(routes.Routes, now)
 		i.auditTickets.removeExpired(now)
-		i.advanceWithholding(routes, now)
-		for _, ticks := range []chan struct{}{submissionTicks, deliveryTicks, announcementTicks} {
-			select {
-			case ticks <- struct{}{}:
-			default:
-			}
-		}
+		notify(submissionTicks)
 	}
 }
 

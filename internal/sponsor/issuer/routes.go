@@ -20,28 +20,12 @@ type routeTable struct {
 	*view.Snapshot
 	streamsByName map[string]protocol.StreamID
 	publisherKeys map[identity.PublicKey]bool
-	issuerIndex   int
 }
 
 func hasSponsor(snapshot *view.Snapshot) bool { return snapshot.GetOwnSponsor() != nil }
 
 func (r *routeTable) getIssuerAddresses() []string {
 	return r.GetOwnSponsor().GetServices().GetIssuerAddresses()
-}
-
-func (r *routeTable) getHomeIndex(stream protocol.StreamID) int {
-	return int(stream) % max(1, len(r.getIssuerAddresses()))
-}
-
-// isHome reports whether stream is open, and its subscribers use this issuer when they can.
-func (r *routeTable) isHome(stream protocol.StreamID) bool {
-	return r.Routes[stream] != nil && len(r.getIssuerAddresses()) > 0 && r.getHomeIndex(stream) == r.issuerIndex
-}
-
-// reportsAudience reports whether stream is open, and the ledger counts this issuer's subscribers of it. Before rules 3
-// a report would replace the home issuer's.
-func (r *routeTable) reportsAudience(stream protocol.StreamID) bool {
-	return r.isHome(stream) || r.Routes[stream] != nil && r.issuerIndex < len(r.getIssuerAddresses()) && r.Status.GetRulesVersion() >= 3
 }
 
 // getRoutes returns the table of the view's latest snapshot.
@@ -52,7 +36,7 @@ func (i *Issuer) getRoutes() *routeTable {
 	i.routesMutex.Lock()
 	defer i.routesMutex.Unlock()
 	previous := i.routes.Load()
-	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, publisherKeys: previous.publisherKeys, issuerIndex: i.config.ShardIndex}
+	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, publisherKeys: previous.publisherKeys}
 	if changed, removed := routes.DiffRoutes(previous.Snapshot); len(changed)+len(removed) > 0 {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
 		for _, stream := range removed {

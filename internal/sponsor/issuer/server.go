@@ -16,8 +16,8 @@ import (
 const (
 	// MaxConnections bounds each of an issuer's listeners.
 	MaxConnections = 16_000
-	// maxRequestBytes holds the largest request for audit tickets.
-	maxRequestBytes = 64 << 10
+	// maxRequestBytes holds the largest watchlist, and the largest request for audit tickets.
+	maxRequestBytes = 120 << 10
 	// maxQueuedJoins leaves a quarter of MaxConnections to the other queues, and to the clients that are being served.
 	maxQueuedJoins = MaxConnections * 3 / 4
 	// maxJoinWait bounds the failover from an issuer whose host stops while a join waits.

@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -18,15 +17,17 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
 const (
-	// minTicketLifetime is the least Config.TicketLifetime. It lets a ticket reach a relay whose clock is a round ahead.
-	minTicketLifetime = 5 * time.Second
+	// minTicketLifetime is the least Config.TicketLifetime.
+	minTicketLifetime = ticket.MinLifetime
 	// publisherClockTolerance widens the hours of a grant's payload keys.
 	publisherClockTolerance = 5 * time.Minute
-	// fastRenewalsPerLease is how often a subscriber renews in one lease duration while a better grant may be available.
-	fastRenewalsPerLease = 10
+	// launchRenewalDivisor shortens the time to a billed subscriber's renewal before the launch, because receipts need the epochs.
+	launchRenewalDivisor = 10
 )
 
 // getMaxLeaseDuration returns the longest lifetime of a grant's first ticket. Subscribers renew after about two epochs.
@@ -41,60 +42,84 @@ func drawLeaseDuration(epochLength time.Duration) time.Duration {
 }
 
 // IssueTicket implements the RPC of that name.
-func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequest) (response *apiv1.IssueTicketResponse, err error) {
-	defer func() {
-		if err != nil {
-			i.tickets.WithLabelValues("refused").Inc()
-		}
-	}()
+func (i *Issuer) IssueTicket(context.Context, *apiv1.IssueTicketRequest) (*apiv1.IssueTicketResponse, error) {
+	return nil, newUpgradeError()
+}
+
+// newUpgradeError has the one code that every earlier client reports at once.
+func newUpgradeError() error {
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the client does not speak this network's wire version, %d: upgrade the client", ticket.WireVersion))
+}
+
+// IssueTickets implements the RPC of that name. It stops signing once the caller has left.
+func (i *Issuer) IssueTickets(ctx context.Context, request *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
 	if request.GetWireVersion() != ticket.WireVersion {
-		// A client of version 1 retries silently after most codes, and reports this one.
-		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf(
-			"the client speaks wire version %d and this network speaks %d: upgrade the client", max(1, request.GetWireVersion()), ticket.WireVersion))
+		return nil, newUpgradeError()
 	}
-	routes, now := i.getRoutes(), i.getTime()
-	claims, err := i.config.Access.authorizeStream(ctx, request.GetToken(), request.GetStreamName(), now.Time())
+	if count := len(request.GetRequests()); count > issuerclient.MaxTicketsPerRequest {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("requests has %d elements, limit is %d", count, issuerclient.MaxTicketsPerRequest))
+	}
+	queryContext, cancel := context.WithTimeout(ctx, ledgerTimeout) // All requests share it, so that the caller gets the other grants in time.
+	defer cancel()
+	response, tokens := new(apiv1.IssueTicketsResponse), tokenVerifier{access: i.config.Access}
+	for _, entry := range request.GetRequests() {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		grant, err := i.answerRequest(queryContext, &tokens, entry)
+		result, outcome := &apiv1.TicketResult{Grant: grant}, "issued"
+		if refusal, isRefused := errors.AsType[*connect.Error](err); isRefused {
+			result.ErrorCode, result.ErrorMessage, outcome = uint32(refusal.Code()), refusal.Message(), "refused"
+		} else if grant.GetTicket().GetBestEffort() {
+			outcome = "best_effort"
+		}
+		response.Results = append(response.Results, result)
+		i.tickets.WithLabelValues(outcome).Inc()
+	}
+	return response, nil
+}
+
+// answerRequest returns a *connect.Error or a grant, or both for a closed stream.
+func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, request *apiv1.IssueTicketRequest) (*apiv1.Grant, error) {
+	claims, err := tokens.authorizeStream(ctx, request.GetToken(), request.GetStreamName(), i.getTime().Time())
 	if err != nil {
 		return nil, err
 	}
-	if err := i.checkClosure(ctx, routes, request, claims, now); err != nil {
-		return nil, err
+	routes, now := i.getRoutes(), i.getTime()
+	if grant, err := i.checkClosure(ctx, routes, request, claims, now); err != nil {
+		return grant, err
 	}
 	route, err := i.findRoute(ctx, routes, request.GetStreamName())
 	if err != nil {
 		return nil, err
 	}
 	if ticket.CompareRoute(route, request.GetKnownStreamId(), request.GetKnownRouteVersion()) <= 0 {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
-	}
-	if substitutes := i.listSubstitutes(); len(substitutes) > 0 && claims.WithholdingLimit > 0 && !request.GetRefusesRedirect() {
-		return newRedirect(substitutes[int(route.GetStreamId())%len(substitutes)]), nil
-	}
-	isHome := routes.isHome(protocol.StreamID(route.GetStreamId()))
-	if !isHome && !request.GetRefusesRedirect() && !i.isSubstituteFor(routes.getHomeIndex(protocol.StreamID(route.GetStreamId()))) {
-		return newRedirect(route.GetIssuerAddress()), nil
+		return nil, connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
 	}
 	grant, err := i.issueGrant(request, claims, route, now)
-	if addresses := routes.getIssuerAddresses(); errors.Is(err, errNoCapacity) && !request.GetRefusesRedirect() && len(addresses) > 1 {
-		// Each of the other issuers has its own share of the relays' capacity. A subscriber gets the same one at each
-		// renewal, because its lease at a previous one would use up capacity there too.
-		offset := 1 + int(binary.BigEndian.Uint16(request.GetSubscriberKey()))%(len(addresses)-1)
-		return newRedirect(addresses[(routes.issuerIndex+offset)%len(addresses)]), nil
-	}
 	if err != nil {
 		return nil, err
 	}
 	grant.LaunchTimeMs, grant.LedgerTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), routes.Status.GetTimeMs(), !i.config.View.IsConnected()
-	if !isHome || (grant.MinReceiptMillionths > 0 && grant.LaunchTimeMs == 0) {
-		// The subscriber returns to the home issuer as soon as it can, and receipts need the epochs.
-		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/fastRenewalsPerLease)))
+	if grant.MinReceiptMillionths > 0 && grant.LaunchTimeMs == 0 {
+		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/launchRenewalDivisor)))
 	}
-	i.tickets.WithLabelValues("issued").Inc()
-	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_Grant{Grant: grant}}, nil
+	return grant, nil
 }
 
-func newRedirect(address string) *apiv1.IssueTicketResponse {
-	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_RedirectAddress{RedirectAddress: address}}
+// findProvenTicket returns nil unless the request has a genuine ticket of subscriber, and its holder's signature. A relay
+// sees its subscribers' tickets, and must not be able to renew one.
+func (i *Issuer) findProvenTicket(request *apiv1.IssueTicketRequest, stream ticket.Stream, route *apiv1.StreamRoute, subscriber identity.PublicKey) *apiv1.Ticket {
+	previous := request.GetPreviousTicket()
+	if previous == nil {
+		return nil
+	}
+	holder, err := i.withPreviousKey(stream, route).Authenticate(previous)
+	if err != nil || holder != subscriber || ticket.VerifyRelease(request.GetReleaseSignature(), subscriber, i.network, previous) != nil {
+		return nil
+	}
+	return previous
 }
 
 func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
@@ -103,56 +128,49 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_key: %w", err))
 	}
 	stream, account := ticket.NewStream(i.network, route), i.hasher.getAccountID(claims.Subject, subscriber)
+	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
+	// The runtime's generator (ChaCha8, seeded by the operating system) is unpredictable.
+	placed := audience.Request{
+		Route: route, Account: account, IsBilled: claims.WithholdingLimit > 0, UsesWebSocket: request.GetWebsocket(), KeyedSlot: keyedSlot, Random: rand.Uint64(),
+		Previous: i.findProvenTicket(request, stream, route, subscriber), IsUncounted: i.sightings.isFull(), Now: now,
+		ReceiptDraw: i.hasher.drawReceiptRight(account, now),
+	}
+	placement := i.placer.PlaceGrant(placed)
+	if placement.BlockedUntil != 0 {
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the account is past its limit of subscriptions of stream %q for another %s",
+			route.GetName(), placement.BlockedUntil.Sub(now).Round(time.Second)))
+	}
 	accessDuration := min(claims.Expiry.Sub(now.Time()), i.config.TicketLifetime)
 	leaseDuration := min(accessDuration, drawLeaseDuration(i.epochLength))
-	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
-	renewal := leaseRequest{
-		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit, receiptDraw: i.hasher.drawReceiptRight(account, now),
-		usesWebSocket: request.GetWebsocket(), accessDuration: accessDuration, keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
-		refusedRedirect: len(i.listSubstitutes()) > 0,
-	}
-	if routes := i.getRoutes(); routes.reportsAudience(stream.ID) && !routes.isHome(stream.ID) {
-		renewal.releasesAt = now.Add(2 * getMaxLeaseDuration(i.epochLength) / fastRenewalsPerLease) // One renewal may fail.
-	}
-	if previous := request.GetPreviousTicket(); previous != nil {
-		if holder, err := i.withPreviousKey(stream, route).Authenticate(previous); err == nil && holder == subscriber {
-			renewal.previous = previous
-			renewal.isKeyHolder = func() bool {
-				return ticket.VerifyRelease(request.GetReleaseSignature(), subscriber, i.network, previous) == nil
-			}
-		}
-	}
-	terms, err := i.audiences.renewLease(renewal)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeResourceExhausted, err)
-	}
-	// A relay sees its subscribers' tickets, and must not be able to end their right to withhold.
-	if terms.hasMoved && i.getRoutes().reportsAudience(stream.ID) && renewal.isKeyHolder() {
-		i.replacedTickets.addTicket(leaseID{stream.ID, subscriber}, protocol.Timestamp(renewal.previous.GetExpiresAtMs()))
-	}
+	terms := ticket.NewTerms(placement.Slot, subscriber, placement.Holder, now.Add(leaseDuration))
+	terms.LongExpiry, terms.IsBestEffort = now.Add(accessDuration), placement.IsBestEffort
 	grant := &apiv1.Grant{
-		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route,
-		Ticket: stream.Issue(i.config.ServiceKey, terms.slot, subscriber, renewal.expiresAt),
-		TimeMs: int64(now), RenewAtMs: int64(now.Add(leaseDuration * 3 / 4)),
-		PayloadKeys:          i.derivePayloadKeys(route, stream.Scope, now, accessDuration),
-		MinReceiptMillionths: uint32(math.Ceil(terms.minReceiptProbability * ticket.Million)),
-		RenewalPass:          i.hasher.newRenewalPass(now.Add(accessDuration)),
+		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, TimeMs: int64(now), RenewAtMs: int64(now.Add(leaseDuration * 3 / 4)),
+		PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, accessDuration), RenewalPass: i.hasher.newRenewalPass(terms.LongExpiry),
+		MinReceiptMillionths: uint32(math.Ceil(placement.MinReceiptProbability * ticket.Million)),
 	}
-	if accessDuration > leaseDuration {
-		grant.ReserveTicket = stream.IssueReserve(i.config.ServiceKey, grant.Ticket, now.Add(accessDuration))
+	i.signGrant(grant, request, stream, terms, reportDraw < placement.ReportProbability)
+	if !placed.IsUncounted {
+		i.sightings.addSighting(audience.NewSighting(placed, placement, terms, claims.WithholdingLimit))
+	}
+	return grant, nil
+}
+
+func (i *Issuer) signGrant(grant *apiv1.Grant, request *apiv1.IssueTicketRequest, stream ticket.Stream, terms ticket.Terms, mayReport bool) {
+	chain := stream.IssueChain(i.config.ServiceKey, terms)
+	if grant.Ticket = chain[len(terms.Limits)]; terms.LongExpiry > terms.Expiry {
+		grant.LongTicket = chain[len(chain)-1]
 	}
 	if request.GetPreviousTicket() == nil {
-		limits, _ := ticket.ListBatchLimits(math.MaxUint32)
-		grant.LimitedTickets = stream.IssueLimited(i.config.ServiceKey, grant.Ticket, protocol.RelayID(ticket.GetPrimaryRelay(route, terms.slot).GetRelayId()), limits)
+		grant.LimitedTickets = chain[:len(terms.Limits)]
 	}
 	if request.GetWebsocket() {
 		stream.SignGrantKeys(i.config.ServiceKey, grant)
 	}
-	if reportDraw < terms.reportProbability {
-		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(renewal.expiresAt)}
+	if mayReport {
+		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(terms.Expiry)}
 		stream.SignReportRight(i.config.ServiceKey, grant.Ticket, grant.ReportRight)
 	}
-	return grant, nil
 }
 
 // withPreviousKey lets a subscriber keep its slot across a replacement of the service key. That admits nobody.
@@ -172,9 +190,9 @@ func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.Stre
 			continue
 		}
 		for _, secret := range append([]payloadkey.Secret{secret}, i.config.SecretStore.ListReplacedSecrets(identity.PublicKey(publisherKey))...) {
-			for hour := firstHour; hour <= lastHour; hour++ {
-				id, key := secret.DeriveKey(scope, hour)
-				keys = append(keys, &apiv1.PayloadKey{Id: uint64(id), Key: key[:]})
+			firstID, derived := secret.DeriveKeys(scope, firstHour, lastHour)
+			for index := range derived {
+				keys = append(keys, &apiv1.PayloadKey{Id: uint64(firstID) + uint64(index), Key: derived[index][:]})
 			}
 			lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // A replaced key gets no future hours.
 		}
@@ -220,6 +238,8 @@ func (i *Issuer) ReleaseTicket(_ context.Context, request *apiv1.ReleaseTicketRe
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	i.audiences.releaseLease(route, subscriber, request.GetTicket())
+	if !i.sightings.isFull() { // Otherwise the ticket's expiry ends the count.
+		i.sightings.addSighting(audience.NewRelease(request.GetTicket(), i.getTime()))
+	}
 	return &apiv1.ReleaseTicketResponse{}, nil
 }

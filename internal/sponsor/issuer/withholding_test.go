@@ -40,12 +40,3 @@ func TestClaimsOutlastALedgerOutage(t *testing.T) {
 		require.Equal(t, []uint64{4, 5, 6}, ledger.submissionEpochs)
 	}
 }
-
-func TestOutagePartsAreSubmittedOnlyUnderRules3(t *testing.T) {
-	batch := &apiv1.WithholdPay{Claims: []*apiv1.WithholdingClaim{{OutageMs: 1, OutageParts: []*apiv1.OutagePart{{OutageMs: 1, MaxTotalMs: 1}}}}}
-	for expectedCount, rulesVersion := range []uint32{2, 3} {
-		ledger := &recoveringLedger{results: []error{nil}, rulesVersion: rulesVersion}
-		require.NoError(t, submitBatch(t.Context(), ledger, identity.GenerateKey(), batch, time.Millisecond))
-		require.Len(t, ledger.lastBody.GetWithholdPay().Claims[0].OutageParts, expectedCount)
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
@@ -15,8 +16,8 @@ func getAmounts(claim *apiv1.AccountClaim) (withheld, bound float64) {
 	return claim.PayPerMs * (claim.LossMs + claim.OutageMs), claim.PayPerMs * claim.DeliveryLossMs * 100 / rules.WithholdingRangePercent
 }
 
-// GetUsedLimit returns the part of its account's limit that claim takes.
-func GetUsedLimit(claim *apiv1.AccountClaim) float64 {
+// getUsedLimit returns the part of its account's limit that claim takes.
+func getUsedLimit(claim *apiv1.AccountClaim) float64 {
 	withheld, bound := getAmounts(claim)
 	return min(claim.AccountLimit, max(withheld, bound))
 }
@@ -42,7 +43,7 @@ func getOutageLimitMs(claim *apiv1.AccountClaim) float64 {
 func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 	accountTotals := map[uint64]float64{}
 	for _, claim := range claims {
-		accountTotals[claim.Account] += GetUsedLimit(claim)
+		accountTotals[claim.Account] += getUsedLimit(claim)
 	}
 	type relayTotal struct {
 		lossMs, outageMs float64
@@ -56,7 +57,7 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 	}
 	for _, claim := range slices.SortedStableFunc(slices.Values(claims), compareOutageLimits) {
 		withheld, bound := getAmounts(claim)
-		limit := GetUsedLimit(claim) * getScale(accountTotals[claim.Account], claim.AccountLimit)
+		limit := getUsedLimit(claim) * getScale(accountTotals[claim.Account], claim.AccountLimit)
 		total := relayTotals[claim.RelayId]
 		total.lossMs += claim.LossMs * getScale(withheld, limit)
 		previousOutageMs := uint64(total.outageMs)
@@ -76,4 +77,24 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		})
 	}
 	return sums
+}
+
+// NewBatches returns the transactions for all claims of epoch. A batch's ID is baseID plus the number of its range of relay
+// IDs, so the ledger applies one sum for each relay, however many counters submit one and however often. A receipt that was
+// sent twice counts once.
+func NewBatches(epoch protocol.Epoch, baseID uint64, claims []*apiv1.AccountClaim) (batches []*apiv1.WithholdPay) {
+	isSeen := map[uint64]bool{}
+	claims = slices.DeleteFunc(slices.Clone(claims), func(claim *apiv1.AccountClaim) bool {
+		isRepeat := isSeen[claim.ReceiptHash]
+		isSeen[claim.ReceiptHash] = claim.ReceiptHash != 0
+		return isRepeat
+	})
+	for _, sum := range SumClaims(claims) {
+		id := uint64(epoch)<<32 + baseID + 1 + uint64(sum.RelayId/rules.MaxReportedRelays)
+		if len(batches) == 0 || batches[len(batches)-1].BatchId != id {
+			batches = append(batches, &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: id, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS})
+		}
+		batches[len(batches)-1].Claims = append(batches[len(batches)-1].Claims, sum)
+	}
+	return batches
 }

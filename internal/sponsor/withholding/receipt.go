@@ -25,8 +25,6 @@ type Subscription struct {
 	AssignedUntil protocol.Timestamp
 	// AssignedPeriods are the recent periods in which it can have done so.
 	AssignedPeriods []Period
-	// MovedAt is when the subscription last came from another issuer, or 0.
-	MovedAt protocol.Timestamp
 	// ReceiptHash is that of the AccountClaim.
 	ReceiptHash uint64
 }
@@ -72,8 +70,8 @@ func (t *Table) SealEpochs(last protocol.Epoch) {
 				streams[receipt.Stream] = stream
 			}
 		}
-		record.peaks = record.measurePeaks(float64(t.epochLength.Milliseconds()))
-		record.revisePeaks(float64(t.epochLength.Milliseconds()))
+		record.peaks = record.measurePeaks()
+		record.revisePeaks()
 		record.streams = streams
 		clear(record.changes[:])
 	}
@@ -107,12 +105,9 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			count := receipt.BilledCount / receipt.probability
 			// The reported rate can be too high or too low, and must not enlarge the loss in either case.
 			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/max(minMessages, float64(stream.messagesPerEpoch)))
-			load, billedLoad := &peaks[relay].Load, peaks[relay].billed
-			if receipt.MovedAt > t.getSchedule().GetEnd(epoch-1) {
-				load = &peaks[relay].total // It is not in this issuer's sample of billed subscriptions, and stands only for itself.
-			}
+			load := peaks[relay].billed
 			if receipt.isBrief(epochMs) {
-				load, billedLoad = new(getMaxLoad(*load, briefPeaks[relay])), getMaxLoad(billedLoad, briefPeaks[relay])
+				load = getMaxLoad(load, briefPeaks[relay])
 			}
 			sampleShare, deliveryShare := load.getShares(stream.messagesPerEpoch)
 			// With both shares, loss that is confined to some subscriptions weighs at least its deliveries.
@@ -131,11 +126,7 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				RelativeVariance: min(1, 1-receipt.probability+1/max(1, loss.messageCount)),
 			}
 			claims[epoch] = append(claims[epoch], claim)
-			billedShare, _ := billedLoad.getShares(stream.messagesPerEpoch)
-			outages = append(outages, claimedOutage{
-				claim: claim, maxMs: weight * loss.outageMs, maxRelayMs: peaks[relay].homeShare * loss.outageMs, isBrief: receipt.isBrief(epochMs),
-				statedMs: loss.outageMs, billedShare: count * billedShare,
-			})
+			outages = append(outages, claimedOutage{claim: claim, statedMs: loss.outageMs, maxMs: weight * loss.outageMs, isBrief: receipt.isBrief(epochMs)})
 		}
 		limitRelayOutages(outages)
 		removeCommonOutages(outages)
@@ -145,17 +136,14 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 	return claims
 }
 
-// claimedOutage lets claim.OutageMs rise to maxMs, while the sum of the relay's claims is below maxRelayMs.
+// claimedOutage lets claim.OutageMs rise to maxMs, while the sum of the relay's claims is below statedMs, the receipt's outage.
 type claimedOutage struct {
-	claim             *apiv1.AccountClaim
-	maxMs, maxRelayMs float64
-	isBrief           bool
-	// statedMs is the receipt's outage, and billedShare its weight among this issuer's billed subscriptions alone.
-	statedMs, billedShare float64
+	claim           *apiv1.AccountClaim
+	statedMs, maxMs float64
+	isBrief         bool
 }
 
-// limitRelayOutages lets no claim raise the sum of all issuers above the outage that this one's receipts show: their mean,
-// or the longest. An issuer learns the others' audiences late, so their shares can add up to more than 1 (P8).
+// limitRelayOutages lets no claim raise a relay's sum above the outage that the receipts show: their mean, or the longest (P8).
 func limitRelayOutages(outages []claimedOutage) {
 	type senderGroup struct {
 		relay   uint32
@@ -164,7 +152,7 @@ func limitRelayOutages(outages []claimedOutage) {
 	meansMs, limitsMs := map[senderGroup]float64{}, map[uint32]float64{}
 	for _, outage := range outages {
 		group := senderGroup{outage.claim.RelayId, outage.isBrief}
-		meansMs[group] += outage.billedShare * outage.statedMs
+		meansMs[group] += outage.claim.OutageMs
 		limitsMs[group.relay] = max(limitsMs[group.relay], meansMs[group], outage.statedMs)
 	}
 	for _, outage := range outages { // A MaxRelayOutageMs of 0 means no limit.
@@ -179,9 +167,9 @@ func raiseOutages(outages []claimedOutage) {
 	for _, outage := range outages {
 		relayMs[outage.claim.RelayId] += outage.claim.OutageMs
 	}
-	slices.SortFunc(outages, func(left, right claimedOutage) int { return cmp.Compare(left.maxRelayMs, right.maxRelayMs) })
+	slices.SortFunc(outages, func(left, right claimedOutage) int { return cmp.Compare(left.statedMs, right.statedMs) })
 	for _, outage := range outages {
-		addedMs := max(0, min(outage.maxMs-outage.claim.OutageMs, outage.maxRelayMs-relayMs[outage.claim.RelayId]))
+		addedMs := max(0, min(outage.maxMs-outage.claim.OutageMs, outage.statedMs-relayMs[outage.claim.RelayId]))
 		outage.claim.OutageMs += addedMs
 		relayMs[outage.claim.RelayId] += addedMs
 	}

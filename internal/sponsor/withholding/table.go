@@ -1,8 +1,8 @@
 // Package withholding turns billed subscribers' receipts into claims on their relays' time, which the ledger prices.
 //
-// A relay's billed subscriptions are a sample of its service, so a claim is their weighted mean. Each issuer
-// weighs its subscribers' receipts in a Table. An account's home issuer then applies the account's limit in SumClaims. The package
-// reads no clock, and the trials run it too.
+// A relay's billed subscriptions are a sample of its service, so a claim is their weighted mean. The sponsor's counter
+// weighs the receipts in a Table, and NewBatches applies the accounts' limits. The package reads no clock, and the trials
+// run it too.
 package withholding
 
 import (
@@ -35,9 +35,7 @@ type LoadChange struct {
 
 // StreamLoad describes one of the sponsor's streams at a Tick.
 type StreamLoad struct {
-	Stream protocol.StreamID
-	// IsHome is true when this issuer takes the stream's receipts.
-	IsHome                        bool
+	Stream                        protocol.StreamID
 	MessagesPerEpoch, PayPerEpoch uint64
 	KeyChange                     *apiv1.KeyChange
 	RouteVersion                  uint64
@@ -49,11 +47,8 @@ type StreamLoad struct {
 // PositionLoad counts the subscriptions whose primary is Relay, which is 0 for a vacant position.
 type PositionLoad struct {
 	Relay protocol.RelayID
-	// SubscriberCount includes the free subscriptions that count toward the audit's weights. BilledCount is known only
-	// for a home stream.
+	// SubscriberCount includes the free subscriptions that count toward the audit's weights.
 	SubscriberCount, BilledCount float64
-	// OtherCount more subscriptions send their receipts to other issuers.
-	OtherCount float64
 }
 
 // Table holds an issuer's receipts, and the loads that weigh them, until their epoch closes. It is not safe for
@@ -74,15 +69,12 @@ type epochRecord struct {
 	// changes and revisions hold those of each tick until the epoch is sealed.
 	changes   [traffic.TicksPerEpoch][]LoadChange
 	revisions []storedRevision
-	// lastTickAt and lastTickSlot belong to the epoch's latest tick.
-	lastTickAt   protocol.Timestamp
-	lastTickSlot int
+	hasTick   bool
 	// peaks is nil until the epoch is sealed.
-	peaks map[protocol.RelayID]*peakLoad
+	peaks map[protocol.RelayID]*relayLoad
 }
 
 type streamRecord struct {
-	isHome bool
 	// messagesPerEpoch is the sum of lastRate, from the latest tick, and the rates that preceded a reset.
 	messagesPerEpoch, lastRate uint64
 	positions                  []positionRecord
@@ -90,10 +82,8 @@ type streamRecord struct {
 
 // positionRecord keeps each tick's counts, because the rates that weigh them are known only after the epoch.
 type positionRecord struct {
-	relay                                       protocol.RelayID
-	subscriberCounts, billedCounts, otherCounts [traffic.TicksPerEpoch]float32
-	// maxOtherShare is the other issuers' greatest share of the position until the epoch is sealed.
-	maxOtherShare float64
+	relay                          protocol.RelayID
+	subscriberCounts, billedCounts [traffic.TicksPerEpoch]float32
 }
 
 // NewTable returns an empty Table for a network with the given parameters.
@@ -134,26 +124,19 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	if previous := t.epochs[epoch-1]; previous != nil && slot <= traffic.ReadTicks {
 		previousStreams = previous.streams
 	}
-	previousRecord := t.epochs[epoch-1]
 	record, pay := t.openEpoch(epoch), map[protocol.RelayID]float64{}
 	// The first tick's changes may precede the epoch. A sender that it misses is brief in this epoch, as a new one is in the last.
-	if record.lastTickAt != 0 && epoch > 0 {
+	if record.hasTick && epoch > 0 {
 		record.changes[slot] = append(record.changes[slot], tick.Changes...)
 		t.recordRevisions(epoch, slot, tick.Revisions)
 	}
-	record.lastTickAt, record.lastTickSlot = tick.Now, slot
+	record.hasTick = true
 	for load := range loads {
 		record.recordStream(slot, load)
-		record.recordOtherShares(load)
-		if previousRecord != nil {
-			previousRecord.recordOtherShares(load) // Its receipts go to the issuer that the subscriber has now.
-		}
 		if previous := previousStreams[load.Stream]; previous != nil {
 			previous.recordRate(load.MessagesPerEpoch)
 		}
-		if load.IsHome {
-			t.recordRoute(load, observed)
-		}
+		t.recordRoute(load, observed)
 		for _, position := range load.Positions {
 			pay[position.Relay] += float64(load.PayPerEpoch) / float64(len(load.Positions))
 		}
@@ -173,7 +156,6 @@ func (e *epochRecord) recordStream(slot int, load StreamLoad) {
 		stream = &streamRecord{positions: make([]positionRecord, 0, len(load.Positions))}
 		e.streams[load.Stream] = stream
 	}
-	stream.isHome = stream.isHome || load.IsHome
 	if stream.recordRate(load.MessagesPerEpoch); load.IsPublisherStopped {
 		stream.messagesPerEpoch = stream.lastRate
 	}
@@ -184,20 +166,6 @@ func (e *epochRecord) recordStream(slot int, load StreamLoad) {
 		}
 		stream.positions[index].subscriberCounts[slot] = float32(max(position.SubscriberCount, position.BilledCount))
 		stream.positions[index].billedCounts[slot] = float32(position.BilledCount)
-		stream.positions[index].otherCounts[slot] = float32(position.OtherCount)
-	}
-}
-
-func (e *epochRecord) recordOtherShares(load StreamLoad) {
-	stream := e.streams[load.Stream]
-	for _, position := range load.Positions {
-		if stream == nil || position.OtherCount == 0 {
-			continue
-		}
-		if index := stream.findPosition(position.Relay); index >= 0 {
-			share := position.OtherCount / (position.OtherCount + max(position.SubscriberCount, position.BilledCount))
-			stream.positions[index].maxOtherShare = max(stream.positions[index].maxOtherShare, share)
-		}
 	}
 }
 

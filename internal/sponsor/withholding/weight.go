@@ -52,70 +52,41 @@ func (p *positionRecord) countRepresented(billedCount float64) float64 {
 	return max(1, float64(slices.Max(p.subscriberCounts[:]))/billedCount)
 }
 
-// tickLoad is a relay's load at one tick: all subscriptions, those of this issuer, and the billed ones among those.
-// exclusive is the part of billed that no other issuer had at any tick.
-type tickLoad struct{ total, home, billed, exclusive Load }
+// relayLoad is a relay's load of all subscriptions, and of the billed ones. A billed subscription is a share of the second.
+type relayLoad struct{ total, billed Load }
 
-// peakLoad is what one of a relay's billed subscriptions is a share of. homeShare is the sum of this issuer's shares.
-type peakLoad struct {
-	Load
-	homeShare float64
-	// total is the greatest load of all subscriptions, and billed that of this issuer's billed ones.
-	total, billed Load
-	// exclusiveWeight is the greatest sampleWeight of tickLoad.exclusive.
-	exclusiveWeight float64
-}
-
-// recordLoad takes the relay's load at one time.
-func (p *peakLoad) recordLoad(load tickLoad) {
-	p.total, p.billed = getMaxLoad(p.total, load.total), getMaxLoad(p.billed, load.billed)
-	p.sampleWeight = max(p.sampleWeight, load.total.sampleWeight*load.billed.sampleWeight/max(minMessages, load.home.sampleWeight))
-	p.deliveriesPerEpoch = max(p.deliveriesPerEpoch, load.total.deliveriesPerEpoch*load.billed.deliveriesPerEpoch/max(minMessages, load.home.deliveriesPerEpoch))
-	p.exclusiveWeight = max(p.exclusiveWeight, load.exclusive.sampleWeight)
-	p.homeShare = p.exclusiveWeight / max(minMessages, p.sampleWeight)
+// recordPeak takes the relay's load at one time.
+func (l *relayLoad) recordPeak(load relayLoad) {
+	l.total, l.billed = getMaxLoad(l.total, load.total), getMaxLoad(l.billed, load.billed)
 }
 
 // recordPeaksBetweenTicks undoes each tick's changes in loads, and passes peaks the load after each start of a subscription.
-func (e *epochRecord) recordPeaksBetweenTicks(loads map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad, peaks map[protocol.RelayID]*peakLoad) {
+func (e *epochRecord) recordPeaksBetweenTicks(loads map[protocol.RelayID]*[traffic.TicksPerEpoch]relayLoad, peaks map[protocol.RelayID]*relayLoad) {
 	for slot, changes := range e.changes {
 		for _, change := range slices.Backward(changes) {
 			stream, ticks := e.streams[change.Stream], loads[change.Relay]
-			if ticks == nil || stream == nil || !stream.isHome || stream.findPosition(change.Relay) < 0 {
+			if ticks == nil || stream == nil || stream.findPosition(change.Relay) < 0 {
 				continue
 			}
 			load := &ticks[slot]
 			if change.BilledCount > 0 {
-				peaks[change.Relay].recordLoad(*load)
+				peaks[change.Relay].recordPeak(*load)
 			}
-			for _, part := range []*Load{&load.total, &load.home, &load.billed} {
+			for _, part := range []*Load{&load.total, &load.billed} {
 				part.AddSubscriptions(-change.BilledCount, stream.messagesPerEpoch)
 				*part = getMaxLoad(*part, Load{}) // The tick lacks a subscription whose stream has closed.
 			}
-			load.exclusive.AddSubscriptions(-change.BilledCount*(1-stream.positions[stream.findPosition(change.Relay)].maxOtherShare), stream.messagesPerEpoch)
 		}
 	}
-}
-
-// sumMovedLoads returns each relay's load of the senders that came without a lease after movedAfter.
-func (e *epochRecord) sumMovedLoads(movedAfter protocol.Timestamp, epochMs float64) map[protocol.RelayID]Load {
-	loads := map[protocol.RelayID]Load{}
-	for _, receipt := range e.receipts {
-		if load, stream := loads[receipt.relay], e.streams[receipt.Stream]; receipt.MovedAt > movedAfter && stream != nil {
-			load.AddSubscriptions(receipt.BilledCount/receipt.probability*receipt.loss.durationMs/epochMs, stream.messagesPerEpoch)
-			loads[receipt.relay] = load
-		}
-	}
-	return loads
 }
 
 // measurePeaks returns each relay's greatest load in the epoch. The shares of the subscriptions that existed at any one
-// time then add up to at most 1, so their claims for an outage add up to at most its length (P8). Each issuer claims
-// its subscribers' part of that.
-func (e *epochRecord) measurePeaks(epochMs float64) map[protocol.RelayID]*peakLoad {
-	loads := map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad{}
+// time then add up to at most 1, so their claims for an outage add up to at most its length (P8).
+func (e *epochRecord) measurePeaks() map[protocol.RelayID]*relayLoad {
+	loads := map[protocol.RelayID]*[traffic.TicksPerEpoch]relayLoad{}
 	for _, receipt := range e.receipts {
 		if loads[receipt.relay] == nil {
-			loads[receipt.relay] = new([traffic.TicksPerEpoch]tickLoad)
+			loads[receipt.relay] = new([traffic.TicksPerEpoch]relayLoad)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
@@ -124,30 +95,17 @@ func (e *epochRecord) measurePeaks(epochMs float64) map[protocol.RelayID]*peakLo
 			position := &stream.positions[index]
 			ticks := loads[position.relay]
 			for slot := 0; ticks != nil && slot < len(ticks); slot++ {
-				count, billedCount := float64(position.subscriberCounts[slot]), float64(position.billedCounts[slot])
-				totalCount := count + float64(position.otherCounts[slot])
-				if ticks[slot].total.AddSubscriptions(totalCount, stream.messagesPerEpoch); stream.isHome && count > 0 {
-					ticks[slot].home.AddSubscriptions(count, stream.messagesPerEpoch)
-					ticks[slot].billed.AddSubscriptions(billedCount, stream.messagesPerEpoch)
-					ticks[slot].exclusive.AddSubscriptions(billedCount*(totalCount*(1-position.maxOtherShare)/count), stream.messagesPerEpoch)
-				}
+				ticks[slot].total.AddSubscriptions(float64(position.subscriberCounts[slot]), stream.messagesPerEpoch)
+				ticks[slot].billed.AddSubscriptions(float64(position.billedCounts[slot]), stream.messagesPerEpoch)
 			}
 		}
 	}
-	// The ticks may have missed the subscriptions that came from an issuer which no longer reports.
-	movedLoads, uncountedLoads := e.sumMovedLoads(0, epochMs), e.sumMovedLoads(e.lastTickAt, epochMs)
-	peaks := make(map[protocol.RelayID]*peakLoad, len(loads))
+	peaks := make(map[protocol.RelayID]*relayLoad, len(loads))
 	for relay, ticks := range loads {
-		// Those that came after the last tick add to the ones that it counted at this issuer.
-		moved, counted, uncounted := movedLoads[relay], ticks[e.lastTickSlot].home, uncountedLoads[relay]
-		peak := &peakLoad{total: Load{
-			max(moved.sampleWeight, counted.sampleWeight+uncounted.sampleWeight),
-			max(moved.deliveriesPerEpoch, counted.deliveriesPerEpoch+uncounted.deliveriesPerEpoch),
-		}}
+		peaks[relay] = new(relayLoad)
 		for _, tick := range ticks {
-			peak.recordLoad(tick)
+			peaks[relay].recordPeak(tick)
 		}
-		peaks[relay] = peak
 	}
 	e.recordPeaksBetweenTicks(loads, peaks)
 	return peaks

@@ -34,7 +34,7 @@ func (t *Table) recordRevisions(epoch protocol.Epoch, slot int, revisions []Weig
 
 // revisePeaks applies the revisions to the billed counts, and lowers each peak to that of the mean weights. It raises none,
 // because the mean weights of one account's subscriptions can add up to more than its limit allows.
-func (e *epochRecord) revisePeaks(epochMs float64) {
+func (e *epochRecord) revisePeaks() {
 	if len(e.revisions) == 0 {
 		return
 	}
@@ -55,12 +55,8 @@ func (e *epochRecord) revisePeaks(epochMs float64) {
 			}
 		}
 	}
-	for relay, revised := range e.measurePeaks(epochMs) {
-		peak := e.peaks[relay]
-		if revised.sampleWeight < peak.sampleWeight {
-			peak.homeShare = revised.homeShare
-		}
-		peak.Load, peak.billed = getMinLoad(peak.Load, revised.Load), getMinLoad(peak.billed, revised.billed)
+	for relay, revised := range e.measurePeaks() {
+		e.peaks[relay].billed = getMinLoad(e.peaks[relay].billed, revised.billed)
 	}
 	e.revisions = nil
 }

@@ -42,7 +42,7 @@ func newTestIssuer() *testIssuer {
 
 func newLoad(stream protocol.StreamID, messagesPerEpoch uint64, billedCount float64) StreamLoad {
 	return StreamLoad{
-		Stream: stream, IsHome: true, MessagesPerEpoch: messagesPerEpoch, PayPerEpoch: 1000,
+		Stream: stream, MessagesPerEpoch: messagesPerEpoch, PayPerEpoch: 1000,
 		Positions: []PositionLoad{{Relay: 1, SubscriberCount: billedCount, BilledCount: billedCount}},
 	}
 }
@@ -167,18 +167,6 @@ func TestOutageClaimsAtMostItsLength(t *testing.T) {
 	})
 	briefAudience.addReceipts(10, 1, outageLength, newOutage(60, 60, outageLength))
 	require.InDelta(t, outageLength.Milliseconds(), briefAudience.closeEpoch().OutageMs, 1)
-}
-
-func TestIssuersClaimsAddUpToTheOutage(t *testing.T) {
-	var outageMs uint64
-	for home, count := range []int{30, 10} {
-		loads := []StreamLoad{newLoad(1, 600, 30), newLoad(2, 600, 10)}
-		loads[1-home].IsHome, loads[1-home].Positions[0].BilledCount = false, 0
-		issuer := newTestIssuer().runSteadyTicks(loads...)
-		issuer.addReceipts(count, loads[home].Stream, epochLength, newOutage(600, 600, epochLength))
-		outageMs += issuer.closeEpoch().OutageMs
-	}
-	require.InDelta(t, epochMs, outageMs, 2)
 }
 
 func TestKeyChangeExcusesOnlyItsPropagation(t *testing.T) {
@@ -391,4 +379,19 @@ func TestStartsOnAClosedStreamDoNotRaiseThePeakLoad(t *testing.T) {
 	issuer.epochs[2].changes[1] = slices.Repeat([]LoadChange{{Stream: 2, Relay: 1, BilledCount: 1}}, 5)
 	issuer.addReceipts(1, 1, epochLength, newOutage(60, 600, time.Minute))
 	require.InDelta(t, time.Minute.Milliseconds(), issuer.closeEpoch().OutageMs, 1)
+}
+
+func TestRelayIsInTheSameBatchWhateverTheOtherClaims(t *testing.T) {
+	getBatchIDs := func(relayIDs ...uint32) (ids []uint64) {
+		var claims []*apiv1.AccountClaim
+		for _, relayID := range relayIDs {
+			claims = append(claims, &apiv1.AccountClaim{Account: uint64(relayID), AccountLimit: 1, RelayId: relayID})
+		}
+		for _, batch := range NewBatches(7, 0, claims) {
+			ids = append(ids, batch.BatchId)
+		}
+		return ids
+	}
+	require.Equal(t, []uint64{7<<32 + 1, 7<<32 + 2}, getBatchIDs(1, 999, 1000))
+	require.Equal(t, []uint64{7<<32 + 2}, getBatchIDs(1000))
 }

@@ -54,9 +54,10 @@ func getRenewalPass(ctx context.Context) string {
 
 // issuerConnection paces the requests to one issuer.
 type issuerConnection struct {
-	client apiv1connect.IssuerServiceClient
-	http   *http.Client
-	slots  *semaphore.Weighted
+	client  apiv1connect.IssuerServiceClient
+	http    *http.Client
+	slots   *semaphore.Weighted
+	tickets ticketBatcher
 	// isAnswering is true if the issuer answered the latest request. Otherwise only the holder of trial sends one.
 	isAnswering atomic.Bool
 	trial       *semaphore.Weighted
@@ -70,7 +71,7 @@ type issuerConnection struct {
 
 func newIssuerConnection(issuer Issuer, dial transport.DialFunc, certificates []tls.Certificate) *issuerConnection {
 	config := transport.NewClientConfig(issuer.Trust.ServiceKey, certificates...)
-	config.VerifyConnection = issuer.Trust.verifyConnection
+	config.VerifyConnection, config.NextProtos = issuer.Trust.verifyConnection, []string{overload.NoticeProtocolName, "h2"}
 	c := &issuerConnection{http: transport.NewHTTPClient(dial, config), slots: semaphore.NewWeighted(maxRequestsInFlight), trial: semaphore.NewWeighted(1)}
 	settings := c.http.Transport.(*http.Transport)
 	settings.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -78,6 +79,10 @@ func newIssuerConnection(issuer Issuer, dial transport.DialFunc, certificates []
 	}
 	if len(certificates) == 0 {
 		settings.IdleConnTimeout = subscriberIdleTimeout
+	}
+	if len(certificates) == 0 && !issuer.IsRenewal { // Joins go one request at a time, and HTTP/2 would add a fifth to the issuer's cost.
+		settings.Protocols, config.NextProtos[1] = new(http.Protocols), "http/1.1"
+		settings.Protocols.SetHTTP1(true)
 	}
 	c.client = apiv1connect.NewIssuerServiceClient(c, "https://"+issuer.Address, rpc.WithCodec(), rpc.WithResponseLimit(maxResponseSize))
 	return c
@@ -94,7 +99,6 @@ func (c *issuerConnection) Do(request *http.Request) (*http.Response, error) {
 // dialIssuer has its own timeout, because net/http lets a dial outlast its request.
 func (c *issuerConnection) dialIssuer(ctx context.Context, dial transport.DialFunc, address string, config *tls.Config) (net.Conn, error) {
 	config = config.Clone()
-	config.NextProtos = []string{overload.NoticeProtocolName, "h2"}
 	if pass := getRenewalPass(ctx); pass != "" {
 		config.NextProtos = append([]string{pass}, config.NextProtos...)
 	} else if len(config.Certificates) > 0 {

@@ -10,8 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
@@ -26,11 +27,10 @@ const (
 
 // grantExchange is one pass over a sponsor's issuers.
 type grantExchange struct {
-	pool    *Pool
-	held    *sessionState
-	request *apiv1.IssueTicketRequest
-	// An issuer that has only redirected is tried, and has not failed.
-	isTried, hasFailed map[string]bool
+	pool      *Pool
+	held      *sessionState
+	request   *apiv1.IssueTicketRequest
+	hasFailed map[string]bool
 }
 
 // requestFromAny returns the first grant. ErrUnknownStream ends it at once, because the ledger has confirmed that, and so
@@ -38,11 +38,11 @@ type grantExchange struct {
 func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (*validGrant, error) {
 	var denials, failures []error
 	for _, address := range addresses {
-		if e.isTried[address] || len(denials) > maxComparedIssuers {
-			continue
+		if len(denials) > maxComparedIssuers {
+			break
 		}
-		next, err := e.requestFrom(ctx, address, false)
-		switch {
+		next, err := e.callIssuer(ctx, address, e.request)
+		switch e.hasFailed[address] = err != nil; {
 		case err == nil || errors.Is(err, ErrUnknownStream) || overload.FindRefusal(err) != nil:
 			return next, err
 		case errors.Is(err, ErrDenied): // This issuer may lack a new token secret.
@@ -64,42 +64,28 @@ func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (
 	return nil, errors.Join(failures...)
 }
 
-// requestFrom follows one redirect, and returns to address when the other issuer fails.
-func (e grantExchange) requestFrom(ctx context.Context, address string, refusesRedirect bool) (*validGrant, error) {
-	e.isTried[address], e.request.RefusesRedirect = true, refusesRedirect
-	next, otherAddress, err := e.callIssuer(ctx, address, e.request)
-	if e.hasFailed[address] = err != nil; otherAddress == "" {
-		return next, err
-	}
-	if !e.isTried[otherAddress] {
-		if next, err := e.requestFrom(ctx, otherAddress, true); err == nil || errors.Is(err, ErrUnknownStream) {
-			return next, err
-		}
-	}
-	return e.requestFrom(ctx, address, true)
-}
-
-// callIssuer returns one of its three results. It is safe for concurrent use.
-func (e grantExchange) callIssuer(ctx context.Context, address string, request *apiv1.IssueTicketRequest) (next *validGrant, redirectAddress string, err error) {
+// callIssuer is safe for concurrent use.
+func (e grantExchange) callIssuer(ctx context.Context, address string, request *apiv1.IssueTicketRequest) (*validGrant, error) {
 	issuer := e.held.issuer
 	issuer.Address = address
-	response, err := Call(ctx, e.pool, issuer, apiv1connect.IssuerServiceClient.IssueTicket, request)
+	result, err := e.pool.requestTicket(ctx, issuer, request)
+	if err == nil && result.GetErrorCode() != 0 {
+		err = connect.NewWireError(connect.Code(result.GetErrorCode()), errors.New(result.GetErrorMessage()))
+	}
 	if err != nil {
-		return nil, "", classifyError(err)
+		return nil, classifyError(err, result.GetGrant())
 	}
-	if response.GetRedirectAddress() != "" && !request.GetRefusesRedirect() {
-		return nil, response.GetRedirectAddress(), nil
+	next, err := validateGrant(address, result.GetGrant())
+	if err != nil {
+		return nil, err
 	}
-	if next, err = validateGrant(address, response.GetGrant()); err == nil {
-		next, err = e.replaceOutdatedRoute(next)
-	}
-	return next, "", err
+	return e.replaceOutdatedRoute(next)
 }
 
 // replaceOutdatedRoute gives the grant of a lagging issuer the held route. Its ticket and payload keys serve only if the
-// stream and its keys are the same. An issuer of the previous release states no ledger time.
+// stream and its keys are the same.
 func (e grantExchange) replaceOutdatedRoute(next *validGrant) (*validGrant, error) {
-	if next.ledgerTimeMs == 0 || next.ledgerTimeMs > e.held.ledgerTimeMs {
+	if next.ledgerTimeMs > e.held.ledgerTimeMs {
 		return next, nil
 	}
 	route, held := next.grant.GetRoute(), e.held.decodeRoute()
@@ -128,7 +114,7 @@ func (e grantExchange) callIssuers(ctx context.Context, addresses []string, requ
 	results := make(chan callResult, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			next, _, err := e.callIssuer(ctx, address, request)
+			next, err := e.callIssuer(ctx, address, request)
 			results <- callResult{next, err}
 		}()
 	}
@@ -137,7 +123,7 @@ func (e grantExchange) callIssuers(ctx context.Context, addresses []string, requ
 
 // findLastGrant asks the other issuers for a later route of a closed stream than refusal has, and returns the best refusal.
 func (e grantExchange) findLastGrant(ctx context.Context, refusal error, addresses []string) error {
-	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool { return address == "" || e.hasFailed[address] })
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return e.hasFailed[address] })
 	request := e.request.CloneVT()
 	request.KnownStreamId = math.MaxUint32 // An issuer that has missed the closure then issues no ticket.
 	ctx, cancel := context.WithCancel(ctx)
@@ -162,7 +148,7 @@ func (e grantExchange) findNewerGrant(ctx context.Context, stale *validGrant, fa
 	addresses = addresses[:min(len(addresses), maxComparedIssuers)]
 
 	request := e.request.CloneVT()
-	request.RefusesRedirect, request.KnownStreamId, request.KnownRouteVersion = true, stale.grant.GetRoute().GetStreamId(), stale.grant.GetRoute().GetRouteVersion()
+	request.KnownStreamId, request.KnownRouteVersion = stale.grant.GetRoute().GetStreamId(), stale.grant.GetRoute().GetRouteVersion()
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
 	results, newest := e.callIssuers(ctx, addresses, request), stale

@@ -26,7 +26,7 @@ func TestLowerRouteVersionAppliesOnlyAfterARestoreOrWithTheNextServiceKey(t *tes
 	}
 	exchange := grantExchange{held: &newGrant(5, 100, key, oldKey).sessionState}
 	for offered, expectedVersion := range map[*validGrant]uint64{
-		newGrant(4, 100, key, oldKey): 5, newGrant(4, 101, key, oldKey): 4, newGrant(4, 0, key, oldKey): 4, newGrant(4, 99, nextKey, key): 4,
+		newGrant(4, 100, key, oldKey): 5, newGrant(4, 101, key, oldKey): 4, newGrant(4, 99, nextKey, key): 4,
 	} {
 		next, err := exchange.replaceOutdatedRoute(offered)
 		require.NoError(t, err)

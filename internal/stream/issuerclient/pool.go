@@ -2,9 +2,12 @@
 package issuerclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/maphash"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -24,6 +27,8 @@ const (
 	// A subscriber's requests to issuers that do not answer are bounded by retryBurst at once, and then one in each retryInterval.
 	retryBurst    = 8
 	retryInterval = time.Second
+	// failureLifetime is how long a failure lowers an issuer's rank.
+	failureLifetime = time.Minute
 )
 
 // Issuer locates and authenticates one issuer.
@@ -44,16 +49,20 @@ type Pool struct {
 	connections  *lru.Cache[Issuer, *issuerConnection]
 	// retryTimes holds, by Issuer.getSponsor, the end of the delay that an overloaded issuer has asked for.
 	retryTimes *lru.Cache[Issuer, time.Time]
+	// failureTimes holds, by address, when an issuer last left a request unanswered or refused it as overloaded.
+	failureTimes *lru.Cache[string, time.Time]
+	seed         maphash.Seed
 	// budget is nil for a daemon, whose requests follow a schedule.
 	budget *retry.Budget
 }
 
 // NewPool returns an empty pool. An auditor passes its certificate; a subscriber passes none.
 func NewPool(dial transport.DialFunc, certificate ...tls.Certificate) *Pool {
-	pool := &Pool{dial: dial, certificates: certificate}
-	// Both fail only for a size below 1.
+	pool := &Pool{dial: dial, certificates: certificate, seed: maphash.MakeSeed()}
+	// These fail only for a size below 1.
 	pool.connections, _ = lru.NewWithEvict(maxIssuerCount, func(_ Issuer, connection *issuerConnection) { connection.http.CloseIdleConnections() })
 	pool.retryTimes, _ = lru.New[Issuer, time.Time](maxIssuerCount)
+	pool.failureTimes, _ = lru.New[string, time.Time](maxIssuerCount)
 	if len(certificate) == 0 {
 		pool.budget = &retry.Budget{Burst: retryBurst, Interval: retryInterval}
 	}
@@ -71,10 +80,27 @@ func Call[Request, Response any](ctx context.Context, pool *Pool, issuer Issuer,
 		response, err = method(connection.client, ctx, request)
 		if refusal := overload.FindRefusal(err); refusal != nil && pool.budget != nil && refusal.RetryDelay > pool.getRetryDelay(issuer) {
 			pool.retryTimes.Add(issuer.getSponsor(), time.Now().Add(refusal.RetryDelay))
+			pool.failureTimes.Add(issuer.Address, time.Now())
 		}
 		return err
 	})
+	if err != nil && ctx.Err() == nil && !connection.isAnswering.Load() && overload.FindRefusal(err) == nil {
+		pool.failureTimes.Add(issuer.Address, time.Now())
+	}
 	return response, err
+}
+
+// rankAddresses returns the distinct addresses in the pool's own random order, so that clients spread over the issuers and
+// one client's subscriptions share requests. Those that have failed recently follow, the latest failure last.
+func (p *Pool) rankAddresses(addresses []string) []string {
+	oldest := time.Now().Add(-failureLifetime)
+	getRecency := func(address string) time.Duration {
+		failedAt, _ := p.failureTimes.Peek(address)
+		return max(0, failedAt.Sub(oldest))
+	}
+	return slices.Compact(slices.SortedFunc(slices.Values(addresses), func(left, right string) int {
+		return cmp.Or(cmp.Compare(getRecency(left), getRecency(right)), cmp.Compare(maphash.String(p.seed, left), maphash.String(p.seed, right)))
+	}))
 }
 
 func (p *Pool) getRetryDelay(issuer Issuer) time.Duration {

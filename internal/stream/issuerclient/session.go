@@ -62,7 +62,6 @@ type sessionState struct {
 	// ticket is nil before the first grant.
 	ticket      *apiv1.Ticket
 	renewalPass string
-	homeAddress string
 	addresses   []string
 	// encodedRoute was the stream's route at ledgerTimeMs. Decoded, it would take three times the memory.
 	encodedRoute []byte
@@ -88,7 +87,7 @@ func (p *Pool) NewSession(address string, pinnedKey identity.PublicKey, streamNa
 	return session
 }
 
-// SetSource adds the addresses to try after the first, and the least serial of an endorsement by the pinned key. Call it
+// SetSource adds the addresses of other issuers, and the least serial of an endorsement by the pinned key. Call it
 // before the first RequestGrant.
 func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
 	state := s.state.Load()
@@ -115,14 +114,14 @@ func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant,
 func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute *apiv1.StreamRoute) (*apiv1.Grant, error) {
 	state := s.state.Load()
 	ctx = withRenewalPass(ctx, state.renewalPass)
-	exchange := grantExchange{pool: s.pool, held: state, isTried: map[string]bool{"": true}, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
+	exchange := grantExchange{pool: s.pool, held: state, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
-		WireVersion: ticket.WireVersion, PreviousTicket: state.ticket, PreviousRoute: previousRoute, Websocket: s.UsesWebSocket,
+		PreviousTicket: state.ticket, PreviousRoute: previousRoute, Websocket: s.UsesWebSocket,
 	}}
 	if state.ticket != nil {
 		exchange.request.ReleaseSignature = ticket.SignRelease(s.subscriberKey, state.stream.Network, state.ticket)
 	}
-	addresses := slices.Concat([]string{state.homeAddress, s.firstAddress}, state.addresses, s.fallbackAddresses)
+	addresses := s.pool.rankAddresses(slices.Concat([]string{s.firstAddress}, state.addresses, s.fallbackAddresses))
 	next, err := exchange.requestFromAny(ctx, addresses)
 	if err == nil && next.grant.GetStale() {
 		next, err = exchange.findNewerGrant(ctx, next, s.fallbackAddresses)
@@ -150,7 +149,8 @@ func hasLastRoute(err error) bool {
 	return hasGrant && !closure.Grant.GetStale()
 }
 
-func classifyError(err error) error {
+// classifyError takes the grant that came with err, or nil.
+func classifyError(err error, lastGrant *apiv1.Grant) error {
 	refusal, _ := errors.AsType[*connect.Error](err)
 	switch code := connect.CodeOf(err); {
 	case !connect.IsWireError(err):
@@ -158,22 +158,12 @@ func classifyError(err error) error {
 	case code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied:
 		return fmt.Errorf("%w: %s", ErrDenied, refusal.Message())
 	case code == connect.CodeNotFound:
-		return attachFinalGrant(fmt.Errorf("%w: %s", ErrUnknownStream, refusal.Message()), refusal)
-	}
-	return err
-}
-
-// attachFinalGrant returns cause, as a *ClosedStreamError if refusal has a valid grant as a detail.
-func attachFinalGrant(cause error, refusal *connect.Error) error {
-	for _, detail := range refusal.Details() {
-		value, _ := detail.Value() // A detail of an unknown type is no grant.
-		if grant, isGrant := value.(*apiv1.Grant); isGrant {
-			if _, err := validateGrant("", grant); err == nil {
-				return &ClosedStreamError{Grant: grant, cause: cause}
-			}
+		err = fmt.Errorf("%w: %s", ErrUnknownStream, refusal.Message())
+		if _, grantErr := validateGrant("", lastGrant); grantErr == nil {
+			return &ClosedStreamError{Grant: lastGrant, cause: err}
 		}
 	}
-	return cause
+	return err
 }
 
 func validateGrant(address string, grant *apiv1.Grant) (*validGrant, error) {
@@ -196,7 +186,7 @@ func validateGrant(address string, grant *apiv1.Grant) (*validGrant, error) {
 	encodedRoute, _ := route.MarshalVT() // Decoded fields always marshal.
 	return &validGrant{grant: grant, receivedAt: time.Now(), sessionState: sessionState{
 		issuer: Issuer{Address: address, Trust: trust, IsRenewal: true}, renewalPass: grant.GetRenewalPass(), stream: stream, ticket: grant.GetTicket(),
-		homeAddress: route.GetIssuerAddress(), addresses: route.GetIssuerAddresses(), encodedRoute: encodedRoute, ledgerTimeMs: grant.GetLedgerTimeMs(),
+		addresses: route.GetIssuerAddresses(), encodedRoute: encodedRoute, ledgerTimeMs: grant.GetLedgerTimeMs(),
 	}}, nil
 }
 

@@ -12,7 +12,9 @@ import (
 )
 
 func (f *fixture) limitCredentials(holder credentials, relayID protocol.RelayID, batchLimit uint32) credentials {
-	holder.ticket = ticket.NewStream(testNetwork, f.route).IssueLimited(f.serviceKey, holder.ticket, relayID, []uint32{batchLimit})[0]
+	holder.ticket = ticket.NewStream(testNetwork, f.route).IssueChain(f.serviceKey, ticket.Terms{
+		Slot: protocol.Slot(holder.ticket.Slot), Subscriber: holder.key.Public(), Relay: relayID, Limits: []uint32{batchLimit}, Expiry: protocol.Timestamp(holder.ticket.ExpiresAtMs),
+	})[0]
 	return holder
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
-func TestFullRelayDisplacesReserveTicketsAndThenBackupLinks(t *testing.T) {
+func TestFullRelayDisplacesLongTicketsAndThenBackupLinks(t *testing.T) {
 	t.Parallel()
 	const primarySlot, backupSlot = 0, 1
 	f := newFixture(t, 2)
@@ -29,15 +29,17 @@ func TestFullRelayDisplacesReserveTicketsAndThenBackupLinks(t *testing.T) {
 	}
 	// Its remaining lifetime is that of a short ticket.
 	holder := issueTicket(primarySlot)
-	holder.ticket = ticket.NewStream(testNetwork, f.route).IssueReserve(f.serviceKey, holder.ticket, protocol.Timestamp(holder.ticket.GetExpiresAtMs()))
-	reserve := f.subscribeAs(0, holder, nil)
-	holder.ticket.Reserve = false
+	holder.ticket = ticket.NewStream(testNetwork, f.route).IssueChain(f.serviceKey, ticket.Terms{
+		Slot: primarySlot, Subscriber: holder.key.Public(), LongExpiry: protocol.Timestamp(holder.ticket.GetExpiresAtMs()),
+	})[0]
+	bestEffort := f.subscribeAs(0, holder, nil)
+	holder.ticket.BestEffort = false
 	_, err := f.trySubscribe(0, holder, &apiv1.Subscribe{})
 	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, err)
 	backup := f.subscribeAs(0, issueTicket(backupSlot), nil)
 
 	first := f.subscribeAs(0, issueTicket(primarySlot), nil)
-	reserve.expectClose(apiv1.CloseCode_CLOSE_CODE_DISPLACED)
+	bestEffort.expectClose(apiv1.CloseCode_CLOSE_CODE_DISPLACED)
 	_, err = f.trySubscribe(0, issueTicket(backupSlot), &apiv1.Subscribe{})
 	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
 	f.subscribeAs(0, issueTicket(primarySlot), nil)

@@ -75,12 +75,12 @@ type access struct {
 	subscriberKey, serviceKey identity.PublicKey
 	slot                      protocol.Slot
 	expiry                    time.Time
-	isReserve                 bool
+	isBestEffort              bool
 	batchLimit, relayID       uint32
 }
 
 func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
-	granted := access{serviceKey: r.serviceKey, isReserve: shown.GetReserve(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
+	granted := access{serviceKey: r.serviceKey, isBestEffort: shown.GetBestEffort(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
 	granted.batchLimit, granted.relayID = shown.GetBatchLimit(), shown.GetRelayId()
 	var err error
 	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && r.previousServiceKey != (identity.PublicKey{}) {

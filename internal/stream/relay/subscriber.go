@@ -108,15 +108,15 @@ func (sub *subscriber) newCapacityRequest() admission.Request {
 	s, r := sub.stream.server, sub.stream.route.Load()
 	request := admission.Request{Sponsor: protocol.SponsorID(r.GetSponsorId()), Stream: sub.stream.id, Pay: r.GetPayPerEpoch() / uint64(len(r.GetRelays()))}
 	request.IsLimited = sub.access.batchLimit > 0
-	isPrimary := bytes.Equal(ticket.GetPrimaryRelay(r.StreamRoute, sub.access.slot).GetNodeKey(), s.nodeKey[:])
-	switch isReserve := sub.access.isReserve; {
+	holder := r.GetRelays()[protocol.GetPrimaryPosition(sub.access.slot, len(r.GetRelays()))]
+	switch isHolder := bytes.Equal(holder.GetNodeKey(), s.nodeKey[:]); {
 	case sub.isRedundant:
 		request.Priority = admission.Redundant
-	case isReserve && isPrimary:
-		request.Priority = admission.ReservePrimary
-	case isReserve:
-		request.Priority = admission.ReserveBackup
-	case isPrimary:
+	case sub.access.isBestEffort && isHolder:
+		request.Priority = admission.BestEffortPrimary
+	case sub.access.isBestEffort:
+		request.Priority = admission.BestEffortBackup
+	case isHolder:
 		request.Priority = admission.Primary
 	default:
 		request.Priority = admission.Backup

@@ -92,7 +92,7 @@ test("relay order matches", () => {
 });
 
 test("tickets, receipts and releases have the same signatures", async () => {
-  const vectors = readVectors("ticket-v2.json");
+  const vectors = readVectors("ticket-v3.json");
   const route = fromBinary(StreamRouteSchema, decodeHex(vectors.route));
   const report = fromBinary(ReceiptSchema, decodeHex(vectors.report));
   const receipt = fromBinary(WithholdingReceiptSchema, decodeHex(vectors.withholding_receipt));
@@ -101,7 +101,7 @@ test("tickets, receipts and releases have the same signatures", async () => {
   const pkcs8 = decodeHex(`302e020100300506032b657004220420${vectors.subscriber_seed}`);
   const key = new SubscriberKey(ticket.subscriberKey, await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]));
 
-  assert.ok(await new PublicKey(route.serviceKey).verifySignature(encodeTicket(ticketStream, ticket), ticket.signature));
+  assert.ok(await new PublicKey(route.serviceKey).verifySignature(await encodeTicket(ticketStream, ticket), ticket.signature));
   assert.deepEqual(await key.signBytes(encodeReceipt(ticketStream, ticket, report)), report.signature);
   assert.deepEqual(await key.signBytes(encodeWithholdingReceipt(ticketStream, ticket, receipt)), receipt.signature);
   assert.deepEqual(await key.signBytes(encodeRelease(ticketStream, ticket)), decodeHex(vectors.release));

@@ -5,7 +5,7 @@ import { AccessError } from "../src/api.js";
 import { IssuerSession } from "../src/driver/issuer.js";
 import { BusyError, IssuerPool } from "../src/driver/issuer_pool.js";
 import { parseOptions } from "../src/driver/options.js";
-import { type IssueTicketRequest, IssueTicketRequestSchema, IssueTicketResponseSchema } from "../src/generated/streamjury/v1/issuer_pb.js";
+import { type IssueTicketRequest, IssueTicketsRequestSchema, IssueTicketsResponseSchema } from "../src/generated/streamjury/v1/issuer_pb.js";
 import { StreamRouteSchema } from "../src/generated/streamjury/v1/records_pb.js";
 import { TicketSchema } from "../src/generated/streamjury/v1/ticket_pb.js";
 import { PublicKey, SubscriberKey } from "../src/wire/identity.js";
@@ -14,17 +14,20 @@ import { createStream, encodeRelease, encodeTicket } from "../src/wire/ticket.js
 const networkId = new Uint8Array(32);
 const [serviceKey, subscriberKey] = await Promise.all([SubscriberKey.generate(), SubscriberKey.generate()]);
 
-type Handler = (request: IssueTicketRequest) => Promise<Response>;
+type Handler = (...requests: IssueTicketRequest[]) => Promise<Response>;
 
 /** The ledger time is the route version, unless view states it. */
 function grantRoute(view: { routeVersion: bigint; streamId?: number; publisher?: number; stale?: boolean; ledgerTimeMs?: bigint }): Handler {
   const { routeVersion, streamId = 1, publisher = 1, stale = false, ledgerTimeMs = routeVersion } = view;
-  return async (request) => {
-    const route = create(StreamRouteSchema, { name: "quotes", streamId, routeVersion, serviceKey: serviceKey.publicKey, publisherKey: new Uint8Array(32).fill(publisher), relays: [{}] });
-    const ticket = create(TicketSchema, { streamId, subscriberKey: request.subscriberKey });
-    ticket.signature = await serviceKey.signBytes(encodeTicket(await createStream(networkId, route), ticket));
-    const response = create(IssueTicketResponseSchema, { outcome: { case: "grant", value: { networkId, epochMs: 1n, route, ticket, stale, ledgerTimeMs } } });
-    return new Response(toBinary(IssueTicketResponseSchema, response), { headers: { "Content-Type": "application/proto" } });
+  const route = create(StreamRouteSchema, { name: "quotes", streamId, routeVersion, serviceKey: serviceKey.publicKey, publisherKey: new Uint8Array(32).fill(publisher), relays: [{}] });
+  const answerRequest = async ({ subscriberKey }: IssueTicketRequest) => {
+    const ticket = create(TicketSchema, { streamId, subscriberKey });
+    ticket.signature = await serviceKey.signBytes(await encodeTicket(await createStream(networkId, route), ticket));
+    return { grant: { networkId, epochMs: 1n, route, ticket, stale, ledgerTimeMs } };
+  };
+  return async (...requests) => {
+    const response = create(IssueTicketsResponseSchema, { results: await Promise.all(requests.map(answerRequest)) });
+    return new Response(toBinary(IssueTicketsResponseSchema, response), { headers: { "Content-Type": "application/proto" } });
   };
 }
 
@@ -35,10 +38,10 @@ function answerWith(status: number, body: string): Handler {
 const down: Handler = () => Promise.reject(new TypeError("Failed to fetch"));
 const denying = answerWith(401, `{"code": "unauthenticated", "message": "bad token"}`);
 
-/** Returns a function that requests one session's next grant from two issuers. */
-function openSession(context: TestContext, pool = new IssuerPool()) {
+/** Returns a function that requests one session's next grant from two issuers, the first of which ranks first. */
+function openSession(context: TestContext, pool = new IssuerPool((url) => url.length)) {
   let handlers: Record<string, Handler> = {};
-  context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => handlers[new URL(url).host]!(fromBinary(IssueTicketRequestSchema, init.body as Uint8Array)));
+  context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => handlers[new URL(url).host]!(...fromBinary(IssueTicketsRequestSchema, init.body as Uint8Array).requests));
   const session = new IssuerSession(parseOptions({ issuerUrl: ["https://first", "https://second"], streamName: "quotes" }), subscriberKey, pool);
   return (first: Handler, second: Handler) => {
     handlers = { first, second };
@@ -103,4 +106,13 @@ test("issuers that do not answer get a bounded number of requests", async (conte
   const startedAt = performance.now();
   for (let index = 0; index < 100; index++) await assert.rejects(requestGrant(countedDown, countedDown), /Failed to fetch/);
   assert.ok(requestCount <= 2 + 8 + (performance.now() - startedAt) / 1000, `${requestCount} requests`);
+});
+
+test("a page's watchlist takes two requests to one issuer", async (context) => {
+  const pool = new IssuerPool();
+  const batchLengths: number[] = [];
+  const counting: Handler = (...requests) => (batchLengths.push(requests.length), grantRoute({ routeVersion: 1n })(...requests));
+  const watchlist = Array.from({ length: 50 }, () => openSession(context, pool));
+  await Promise.all(watchlist.map((requestGrant) => requestGrant(counting, counting)));
+  assert.deepEqual(batchLengths, [1, 49]);
 });

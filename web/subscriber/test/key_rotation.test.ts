@@ -28,7 +28,7 @@ async function issueGrant(serviceKey: SubscriberKey, endorser: SubscriberKey, se
     relays: [{}],
   });
   const ticket = create(TicketSchema);
-  ticket.signature = await serviceKey.signBytes(encodeTicket(stream, ticket));
+  ticket.signature = await serviceKey.signBytes(await encodeTicket(stream, ticket));
   const keysSignature = await serviceKey.signBytes(encodeGrantKeys(stream, ticket, 0n, route));
   return Grant.decode(create(GrantSchema, { networkId, epochMs: 1n, route, ticket, keysSignature }), 0, undefined);
 }

@@ -79,7 +79,7 @@ func (w *world) visitStreamLoads(rates []uint64, yield func(withholding.StreamLo
 			deliveries += load.SubscriberCount * float64(rates[index])
 		}
 		if !yield(withholding.StreamLoad{
-			Stream: loaded.id, IsHome: true, MessagesPerEpoch: rates[index], PayPerEpoch: uint64(loaded.Tier.PayPerEpoch), Positions: positions,
+			Stream: loaded.id, MessagesPerEpoch: rates[index], PayPerEpoch: uint64(loaded.Tier.PayPerEpoch), Positions: positions,
 		}) {
 			return
 		}

@@ -46,7 +46,7 @@ func TestRenewalChangesASubscriptionsPriority(t *testing.T) {
 	removed, _ := capacity.Admit("new", primary, 1)
 	require.Equal(t, "new", removed)
 	capacity.Update("new", primary)
-	capacity.Update("old", admission.Request{Priority: admission.ReservePrimary})
+	capacity.Update("old", admission.Request{Priority: admission.BestEffortPrimary})
 	removed, _ = capacity.Admit("new", primary, 1)
 	require.Equal(t, "old", removed)
 	require.Equal(t, 1, capacity.GetCount())

@@ -11,12 +11,12 @@ import (
 // Priority orders subscriptions for displacement, lowest first.
 type Priority uint8
 
-// A reserve subscription has stopped renewing its ticket, so its issuer no longer counts it against the capacity. A
-// redundant one has the stream from another relay too.
+// A relay is liable only for Primary subscriptions: those of its own position that are within their sponsor's quota. A
+// best-effort one is outside the quota, or has stopped renewing. A redundant one has the stream from another relay too.
 const (
 	Redundant Priority = iota
-	ReserveBackup
-	ReservePrimary
+	BestEffortBackup
+	BestEffortPrimary
 	Backup
 	Primary
 	priorityCount

@@ -176,7 +176,7 @@ export class Driver {
       if (next.findRelay(relayId)) {
         if (this.lastTickets.delete(relayId)) link.renewTicket(next.ticket);
       } else if (hasNewServiceKey && !previous.findRelay(relayId) && !this.lastTickets.has(relayId)) {
-        const lastTicket = previous.message.reserveTicket ?? previous.ticket;
+        const lastTicket = previous.message.longTicket ?? previous.ticket;
         this.lastTickets.set(relayId, lastTicket);
         link.renewTicket(lastTicket);
       }
@@ -267,8 +267,8 @@ export class Driver {
   private handleFault(relayId: RelayId, fault: Fault, cause: Error | undefined): void {
     if (!cause && fault !== Fault.Disconnected) return;
     this.linkError = wrapError(`relay ${relayId}`, cause ?? "no answer before the timeout");
-    // While the issuer answers, it decides whether the ticket has expired. An auditor has no reserve ticket to show.
-    if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED && this.keeper.error) this.keeper.showReserveTicket();
+    // While the issuer answers, it decides whether the ticket has expired. An auditor has no long ticket to show.
+    if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED && this.keeper.error) this.keeper.showLongTicket();
     // When no relay serves the subscription, the likely cause is a new route, service key or publisher key.
     const isBackupInvalid = fault !== Fault.Disconnected && (relayId !== this.primaryRelayId || this.core.relays.length === 1);
     const isUnassigned = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED;

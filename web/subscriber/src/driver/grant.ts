@@ -18,8 +18,8 @@ export class Grant {
   /** Network time minus the monotonic clock. */
   readonly clockOffset: Duration;
   readonly renewAt: Time;
-  /** When to show the reserve ticket: half way from the due renewal to the short ticket's expiry. */
-  readonly reserveAt: Time;
+  /** When to show the long ticket: half way from the due renewal to the short ticket's expiry. */
+  readonly longTicketAt: Time;
   /** When the last of the tickets expires. */
   readonly expiresAt: Time;
   readonly verifier: Verifier;
@@ -41,8 +41,8 @@ export class Grant {
     this.clockOffset = Number(message.timeMs) * millisecond - receivedAt;
     const convertTime = (networkTimeMs: bigint) => Number(networkTimeMs) * millisecond - this.clockOffset;
     this.renewAt = convertTime(message.renewAtMs);
-    this.reserveAt = convertTime((message.renewAtMs + ticket.expiresAtMs) / 2n);
-    this.expiresAt = convertTime((message.reserveTicket ?? ticket).expiresAtMs);
+    this.longTicketAt = convertTime((message.renewAtMs + ticket.expiresAtMs) / 2n);
+    this.expiresAt = convertTime((message.longTicket ?? ticket).expiresAtMs);
 
     const isNew = (name: "publisherKey" | "serviceKey") => previous !== undefined && !areBytesEqual(route[name], previous.route[name]);
     this.hasNewPublisherKey = isNew("publisherKey");
@@ -65,7 +65,7 @@ export class Grant {
       throw new Error("malformed grant: expected a ticket, a publisher key, relay positions and a positive epoch_ms");
     }
     const stream = await createStream(message.networkId, route);
-    if (ticket.streamId !== stream.id || !(await new PublicKey(route.serviceKey).verifySignature(encodeTicket(stream, ticket), ticket.signature))) {
+    if (ticket.streamId !== stream.id || !(await new PublicKey(route.serviceKey).verifySignature(await encodeTicket(stream, ticket), ticket.signature))) {
       throw new Error(`malformed grant: the service key did not sign the ticket for stream ${stream.id}`);
     }
     return new Grant(message, route, ticket, stream, receivedAt, previous);
@@ -73,7 +73,7 @@ export class Grant {
 
   /** Returns this grant with the ticket of previous that expires last, in place of one that the relays would refuse. */
   keepLastTicket(previous: Grant): Grant {
-    const ticket = previous.message.reserveTicket ?? previous.ticket;
+    const ticket = previous.message.longTicket ?? previous.ticket;
     return new Grant({ ...this.message, ticket }, { ...this.route, serviceKey: previous.route.serviceKey }, ticket, this.stream, this.receivedAt, previous);
   }
 
@@ -83,10 +83,11 @@ export class Grant {
    */
   inheritTicket(previous: Grant): Grant | undefined {
     const { renewAtMs, reportRight } = previous.message;
-    if (this.message.timeMs >= renewAtMs || this.ticket.slot !== previous.ticket.slot || !areBytesEqual(this.route.serviceKey, previous.route.serviceKey)) {
+    const hasSamePlacement = this.ticket.slot === previous.ticket.slot && this.ticket.bestEffort === previous.ticket.bestEffort;
+    if (this.message.timeMs >= renewAtMs || !hasSamePlacement || !areBytesEqual(this.route.serviceKey, previous.route.serviceKey)) {
       return undefined;
     }
-    const message = { ...this.message, ticket: previous.ticket, reportRight, reserveTicket: this.message.reserveTicket ?? this.ticket };
+    const message = { ...this.message, ticket: previous.ticket, reportRight, longTicket: this.message.longTicket ?? this.ticket };
     if (renewAtMs < message.renewAtMs) message.renewAtMs = renewAtMs;
     return new Grant(message, this.route, previous.ticket, this.stream, this.receivedAt, previous);
   }

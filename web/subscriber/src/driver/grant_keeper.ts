@@ -40,7 +40,7 @@ export class GrantKeeper {
   /** Set after a fault that a changed route or key would explain. */
   private refresh: "due" | "urgent" | undefined;
   private readonly renewalTimer = new Timer(() => void this.requestGrant());
-  private readonly reserveTimer = new Timer(() => this.showReserveTicket());
+  private readonly longTicketTimer = new Timer(() => this.showLongTicket());
   private readonly lifetime = new AbortController();
 
   constructor(
@@ -71,7 +71,7 @@ export class GrantKeeper {
   stop(): void {
     this.lifetime.abort();
     this.renewalTimer.cancel();
-    this.reserveTimer.cancel();
+    this.longTicketTimer.cancel();
   }
 
   /** Asks for a grant before its renewal is due. */
@@ -98,8 +98,8 @@ export class GrantKeeper {
     if (this.getTicket(relayId).batchLimit > 0) this.showTicket(this.credentials.grant.ticket);
   }
 
-  showReserveTicket(): void {
-    this.showTicket(this.current?.grant.message.reserveTicket);
+  showLongTicket(): void {
+    this.showTicket(this.current?.grant.message.longTicket);
   }
 
   private showTicket(ticket: Ticket | undefined): void {
@@ -148,7 +148,7 @@ export class GrantKeeper {
       this.current = { grant, ticket: this.series.ticket ?? grant.ticket };
     }
     this.error = this.refresh = undefined;
-    this.reserveTimer.schedule(grant.reserveAt);
+    this.longTicketTimer.schedule(grant.longTicketAt);
     if (!continued) this.listener.handleTicket(grant.ticket);
     this.listener.handleGrant(grant, closure);
   }

@@ -1,9 +1,9 @@
-import type { MessageInitShape } from "@bufbuild/protobuf";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { codeFromString } from "@connectrpc/connect/protocol-connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { AccessError } from "../api.js";
-import { type Grant as GrantMessage, GrantSchema, IssuerService, type IssueTicketRequest, type IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
+import { type Grant as GrantMessage, IssuerService, type IssueTicketRequest, IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
 import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
 import type { WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
 import { second, type Time } from "../time.js";
@@ -132,7 +132,7 @@ export class IssuerSession {
     const { streamName } = this.settings;
     const token = await this.getToken();
     const { ticket: previousTicket, signature: releaseSignature } = this.latest?.release ?? {};
-    const request = { streamName, token, wireVersion, subscriberKey: this.key.publicKey, previousTicket, previousRoute, releaseSignature, websocket: true };
+    const request = { streamName, token, subscriberKey: this.key.publicKey, previousTicket, previousRoute, releaseSignature, websocket: true };
     const failures = new Map<Issuer, Error>();
     const listRemaining = () => this.issuers.filter((issuer) => !failures.has(issuer));
     try {
@@ -157,17 +157,13 @@ export class IssuerSession {
     return best;
   }
 
-  /** A redirect names an address that a page cannot use, so this tries each URL, and then those that redirected with refusesRedirect. */
   private async requestFromAny(request: Request, failures: Map<Issuer, Error>, signal: AbortSignal): Promise<Offer> {
-    const issuers = new Set(this.latest ? [this.latest.issuer, ...this.issuers] : this.issuers);
-    const attempts = this.pool.rankIssuers([...issuers]).map((issuer) => ({ issuer, refusesRedirect: false }));
     const listFailures = (reason: AccessError["reason"]) => [...failures.values()].filter((failure) => hasReason(failure, reason));
-    for (const { issuer, refusesRedirect } of attempts) {
-      const answer = await this.callIssuer(issuer, { ...request, refusesRedirect }, signal);
-      if (answer === "redirect") attempts.push({ issuer, refusesRedirect: true });
-      else if (!(answer instanceof Error)) return answer;
-      else failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
-      if (answer instanceof BusyError || (answer instanceof Error && isClosure(answer))) throw answer;
+    for (const issuer of this.pool.rankIssuers(this.issuers)) {
+      const answer = await this.callIssuer(issuer, request, signal);
+      if (!(answer instanceof Error)) return answer;
+      failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
+      if (answer instanceof BusyError || isClosure(answer)) throw answer;
       if (listFailures("denied").length > maxComparedIssuers) break;
     }
     const untrusted = listFailures("untrusted");
@@ -180,25 +176,27 @@ export class IssuerSession {
     const { streamId: knownStreamId, routeVersion: knownRouteVersion } = stale.grant.route;
     const start = Math.floor(Math.random() * others.length);
     const asked = [...others.slice(start), ...others.slice(0, start)].slice(0, maxComparedIssuers);
-    const comparison = { ...request, refusesRedirect: true, knownStreamId, knownRouteVersion };
+    const comparison = { ...request, knownStreamId, knownRouteVersion };
     let newest = stale;
-    for (const answer of await Promise.all(asked.map((issuer) => this.callIssuer(issuer, comparison, signal, comparisonTimeoutMs)))) {
+    for (const answer of await Promise.all(asked.map((issuer) => this.callIssuer(issuer, comparison, AbortSignal.any([signal, AbortSignal.timeout(comparisonTimeoutMs)]))))) {
       if (answer instanceof Error && isClosure(answer)) throw answer;
-      if (answer !== "redirect" && !(answer instanceof Error) && isOlderRoute(newest.grant.route, answer.grant.route)) newest = answer;
+      if (!(answer instanceof Error) && isOlderRoute(newest.grant.route, answer.grant.route)) newest = answer;
     }
     return newest;
   }
 
-  private async callIssuer(issuer: Issuer, request: Request, signal: AbortSignal, timeoutMs = requestTimeoutMs): Promise<Offer | Error | "redirect"> {
+  private async callIssuer(issuer: Issuer, request: Request, signal: AbortSignal): Promise<Offer | Error> {
+    const [group, pass] = [this.retryGroup, this.latest?.grant.message.renewalPass];
+    const headers = new Headers(pass ? [[renewalPassHeader, pass]] : []);
+    const sendBatch = async (requests: IssueTicketRequest[]) =>
+      (await this.pool.sendRequest(group, issuer.url, () => issuer.client.issueTickets({ wireVersion, requests }, { headers }))).results;
     try {
-      const pass = this.latest?.grant.message.renewalPass;
-      const options = { signal, timeoutMs, headers: new Headers(pass ? [[renewalPassHeader, pass]] : []) };
-      const { outcome } = await this.pool.sendRequest(this.retryGroup, issuer.url, () => issuer.client.issueTicket(request, options));
-      if (outcome.case === "grant") return await this.verifyGrant(issuer, outcome.value);
-      if (request.refusesRedirect) throw new Error("the response has no grant");
-      return "redirect";
+      const { grant, errorCode, errorMessage } = await this.pool.getBatcher(group, issuer.url).requestTicket(create(IssueTicketRequestSchema, request), signal, sendBatch);
+      if (errorCode !== 0) return await this.attachFinalGrant(issuer, grant, this.classifyFailure(issuer, new ConnectError(errorMessage, errorCode)));
+      if (!grant) throw new Error("the response has no grant");
+      return await this.verifyGrant(issuer, grant);
     } catch (cause) {
-      return this.attachFinalGrant(issuer, cause, this.classifyFailure(issuer, cause));
+      return this.classifyFailure(issuer, cause);
     }
   }
 
@@ -247,10 +245,10 @@ export class IssuerSession {
     return grant;
   }
 
-  /** Returns failure, as a ClosedStreamError if the issuer's refusal has a valid grant as a detail. */
-  private async attachFinalGrant(issuer: Issuer, cause: unknown, failure: Error): Promise<Error> {
-    const [message] = cause instanceof ConnectError && cause.code === Code.NotFound ? cause.findDetails(GrantSchema) : [];
-    if (!message || !this.latest) return failure;
+  /** Returns failure, as a ClosedStreamError if it came with a valid grant. */
+  private async attachFinalGrant(issuer: Issuer, message: GrantMessage | undefined, failure: Error): Promise<Error> {
+    if (!message || !this.latest || !hasReason(failure, "unknown-stream")) return failure;
+    message.minReceiptMillionths = this.latest.grant.message.minReceiptMillionths;
     return this.verifyGrant(issuer, message).then(({ grant }) => new ClosedStreamError(failure.message, grant), () => failure);
   }
 

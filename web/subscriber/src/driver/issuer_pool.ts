@@ -1,6 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { distantPast, type Duration, second, type Time } from "../time.js";
 import { getTime } from "./clock.js";
+import { TicketBatcher } from "./ticket_batcher.js";
 
 /** A page's requests to issuers that do not answer are bounded by retryBurst at once, and then one in each retryInterval. */
 const retryBurst = 8;
@@ -16,23 +17,39 @@ export class BusyError extends Error {
   }
 }
 
+function getOrAdd<Value>(values: Map<string, Value>, key: string, createValue: () => Value): Value {
+  if (!values.has(key)) values.set(key, createValue());
+  return values.get(key)!;
+}
+
 /** What all subscriptions of a page know of the issuers. */
 export class IssuerPool {
   /** Holds the issuers that did not answer their latest request, by URL. */
   private readonly failures = new Map<string, { error: unknown; failedAt: Time }>();
   private readonly retryTimes = new Map<string, Time>();
+  private readonly batchers = new Map<string, TicketBatcher>();
+  private readonly ranks = new Map<string, number>();
   /** When the attempts so far are paid for. */
   private refilledAt = distantPast;
+
+  constructor(private readonly drawRank: (url: string) => number = () => Math.random()) {}
+
+  /** Returns the batcher of group's requests to url. */
+  getBatcher(group: string, url: string): TicketBatcher {
+    return getOrAdd(this.batchers, `${url} ${group}`, () => new TicketBatcher());
+  }
 
   /** Returns the end of the delay that an issuer has asked of group, which names a sponsor's joins or its renewals. */
   getRetryTime(group: string): Time {
     return this.retryTimes.get(group) ?? distantPast;
   }
 
-  /** Moves the issuers that have failed to the end, the latest failure last. */
+  /** Returns issuers in the page's own random order, so that pages spread over them. Those that have failed recently follow, the latest failure last. */
   rankIssuers<Issuer extends { url: string }>(issuers: Issuer[]): Issuer[] {
-    const getFailureAge = ({ url }: Issuer) => Math.min(getTime() - (this.failures.get(url)?.failedAt ?? distantPast), failureLifetime);
-    return issuers.map((issuer) => ({ issuer, age: getFailureAge(issuer) })).sort((left, right) => right.age - left.age).map(({ issuer }) => issuer);
+    const oldest = getTime() - failureLifetime;
+    const getFailureTime = ({ url }: Issuer) => Math.max(oldest, this.failures.get(url)?.failedAt ?? oldest);
+    const getRank = ({ url }: Issuer) => getOrAdd(this.ranks, url, () => this.drawRank(url));
+    return [...issuers].sort((left, right) => getFailureTime(left) - getFailureTime(right) || getRank(left) - getRank(right));
   }
 
   /** Calls send, unless group has a retry delay, or url is failing and the retry budget is spent. */

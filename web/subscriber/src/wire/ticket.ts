@@ -23,8 +23,16 @@ function encodeWithTicket(domain: string, stream: Stream, ticket: Ticket, fields
   return encodeSignedBytes(domain, stream.networkId, ...holder, ...fields);
 }
 
-export function encodeTicket(stream: Stream, ticket: Ticket): Bytes {
-  return encodeWithTicket("ticket.2", stream, ticket, []);
+const stageHashSize = 16;
+
+/** Returns what the service key signs: the same bytes for every stage of a chain. */
+export async function encodeTicket(stream: Stream, ticket: Ticket): Promise<Bytes> {
+  let hash = ticket.nextHash;
+  for (const { batchLimit, expiresAtMs, bestEffort } of [...ticket.earlierStages, ticket].reverse()) {
+    hash = (await hashBytes(concatenateBytes(encodeInteger(batchLimit, 4), encodeInteger(expiresAtMs, 8), encodeInteger(Number(bestEffort), 1), hash))).subarray(0, stageHashSize);
+  }
+  const holder = [encodeInteger(ticket.slot, 8), encodeInteger(ticket.relayId, 4), encodeInteger(ticket.revocationTag, 8), hash, ticket.subscriberKey];
+  return encodeSignedBytes("ticket.3", stream.networkId, stream.scope, ...holder);
 }
 
 export function encodeGrantKeys(stream: Stream, ticket: Ticket, timeMs: bigint, route: StreamRoute): Bytes {

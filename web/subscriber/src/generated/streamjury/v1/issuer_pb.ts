@@ -14,9 +14,87 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/issuer.proto.
  */
 export const file_streamjury_v1_issuer: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSLIAgoSSXNzdWVUaWNrZXRSZXF1ZXN0EhMKC3N0cmVhbV9uYW1lGAEgASgJEhYKDnN1YnNjcmliZXJfa2V5GAIgASgMEg0KBXRva2VuGAMgASgJEhQKDHdpcmVfdmVyc2lvbhgEIAEoDRIYChByZWZ1c2VzX3JlZGlyZWN0GAUgASgIEi4KD3ByZXZpb3VzX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhEKCXdlYnNvY2tldBgHIAEoCBIXCg9rbm93bl9zdHJlYW1faWQYCCABKA0SGwoTa25vd25fcm91dGVfdmVyc2lvbhgJIAEoBBIZChFyZWxlYXNlX3NpZ25hdHVyZRgKIAEoDBIyCg5wcmV2aW91c19yb3V0ZRgLIAEoCzIaLnN0cmVhbWp1cnkudjEuU3RyZWFtUm91dGUiYwoTSXNzdWVUaWNrZXRSZXNwb25zZRIlCgVncmFudBgBIAEoCzIULnN0cmVhbWp1cnkudjEuR3JhbnRIABIaChByZWRpcmVjdF9hZGRyZXNzGAIgASgJSABCCQoHb3V0Y29tZSKaBAoFR3JhbnQSEgoKbmV0d29ya19pZBgBIAEoDBIQCghlcG9jaF9tcxgCIAEoAxIlCgZ0aWNrZXQYAyABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIpCgVyb3V0ZRgEIAEoCzIaLnN0cmVhbWp1cnkudjEuU3RyZWFtUm91dGUSLQoOcmVzZXJ2ZV90aWNrZXQYBiABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIPCgd0aW1lX21zGAcgASgDEhMKC3JlbmV3X2F0X21zGAggASgDEi8KDHBheWxvYWRfa2V5cxgJIAMoCzIZLnN0cmVhbWp1cnkudjEuUGF5bG9hZEtleRIWCg5sYXVuY2hfdGltZV9tcxgKIAEoAxIwCgxyZXBvcnRfcmlnaHQYCyABKAsyGi5zdHJlYW1qdXJ5LnYxLlJlcG9ydFJpZ2h0Eh4KFm1pbl9yZWNlaXB0X21pbGxpb250aHMYDCABKA0SFgoOa2V5c19zaWduYXR1cmUYDSABKAwSLgoPbGltaXRlZF90aWNrZXRzGA4gAygLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSFgoObGVkZ2VyX3RpbWVfbXMYDyABKAMSDQoFc3RhbGUYECABKAgSHgoWa2VlcHNfcHJldmlvdXNfdGlja2V0cxgRIAEoCBIUCgxyZW5ld2FsX3Bhc3MYUCABKAlKBAgFEAYiJQoKUGF5bG9hZEtleRIKCgJpZBgBIAEoBhILCgNrZXkYAiABKAwiUAoUUmVsZWFzZVRpY2tldFJlcXVlc3QSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEQoJc2lnbmF0dXJlGAIgASgMIhcKFVJlbGVhc2VUaWNrZXRSZXNwb25zZSJKChRTdWJtaXRSZWNlaXB0UmVxdWVzdBIyCgdyZWNlaXB0GAEgASgLMiEuc3RyZWFtanVyeS52MS5XaXRoaG9sZGluZ1JlY2VpcHQiFwoVU3VibWl0UmVjZWlwdFJlc3BvbnNlMp0CCg1Jc3N1ZXJTZXJ2aWNlElQKC0lzc3VlVGlja2V0EiEuc3RyZWFtanVyeS52MS5Jc3N1ZVRpY2tldFJlcXVlc3QaIi5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0UmVzcG9uc2USWgoNUmVsZWFzZVRpY2tldBIjLnN0cmVhbWp1cnkudjEuUmVsZWFzZVRpY2tldFJlcXVlc3QaJC5zdHJlYW1qdXJ5LnYxLlJlbGVhc2VUaWNrZXRSZXNwb25zZRJaCg1TdWJtaXRSZWNlaXB0EiMuc3RyZWFtanVyeS52MS5TdWJtaXRSZWNlaXB0UmVxdWVzdBokLnN0cmVhbWp1cnkudjEuU3VibWl0UmVjZWlwdFJlc3BvbnNlQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSJgChNJc3N1ZVRpY2tldHNSZXF1ZXN0EhQKDHdpcmVfdmVyc2lvbhgBIAEoDRIzCghyZXF1ZXN0cxgCIAMoCzIhLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXF1ZXN0IkQKFElzc3VlVGlja2V0c1Jlc3BvbnNlEiwKB3Jlc3VsdHMYASADKAsyGy5zdHJlYW1qdXJ5LnYxLlRpY2tldFJlc3VsdCJeCgxUaWNrZXRSZXN1bHQSIwoFZ3JhbnQYASABKAsyFC5zdHJlYW1qdXJ5LnYxLkdyYW50EhIKCmVycm9yX2NvZGUYAiABKA0SFQoNZXJyb3JfbWVzc2FnZRgDIAEoCSKkAgoSSXNzdWVUaWNrZXRSZXF1ZXN0EhMKC3N0cmVhbV9uYW1lGAEgASgJEhYKDnN1YnNjcmliZXJfa2V5GAIgASgMEg0KBXRva2VuGAMgASgJEi4KD3ByZXZpb3VzX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhEKCXdlYnNvY2tldBgHIAEoCBIXCg9rbm93bl9zdHJlYW1faWQYCCABKA0SGwoTa25vd25fcm91dGVfdmVyc2lvbhgJIAEoBBIZChFyZWxlYXNlX3NpZ25hdHVyZRgKIAEoDBIyCg5wcmV2aW91c19yb3V0ZRgLIAEoCzIaLnN0cmVhbWp1cnkudjEuU3RyZWFtUm91dGVKBAgEEAVKBAgFEAYilwQKBUdyYW50EhIKCm5ldHdvcmtfaWQYASABKAwSEAoIZXBvY2hfbXMYAiABKAMSJQoGdGlja2V0GAMgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSKQoFcm91dGUYBCABKAsyGi5zdHJlYW1qdXJ5LnYxLlN0cmVhbVJvdXRlEioKC2xvbmdfdGlja2V0GAYgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSDwoHdGltZV9tcxgHIAEoAxITCgtyZW5ld19hdF9tcxgIIAEoAxIvCgxwYXlsb2FkX2tleXMYCSADKAsyGS5zdHJlYW1qdXJ5LnYxLlBheWxvYWRLZXkSFgoObGF1bmNoX3RpbWVfbXMYCiABKAMSMAoMcmVwb3J0X3JpZ2h0GAsgASgLMhouc3RyZWFtanVyeS52MS5SZXBvcnRSaWdodBIeChZtaW5fcmVjZWlwdF9taWxsaW9udGhzGAwgASgNEhYKDmtleXNfc2lnbmF0dXJlGA0gASgMEi4KD2xpbWl0ZWRfdGlja2V0cxgOIAMoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhYKDmxlZGdlcl90aW1lX21zGA8gASgDEg0KBXN0YWxlGBAgASgIEh4KFmtlZXBzX3ByZXZpb3VzX3RpY2tldHMYESABKAgSFAoMcmVuZXdhbF9wYXNzGFAgASgJSgQIBRAGIiUKClBheWxvYWRLZXkSCgoCaWQYASABKAYSCwoDa2V5GAIgASgMIlAKFFJlbGVhc2VUaWNrZXRSZXF1ZXN0EiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhEKCXNpZ25hdHVyZRgCIAEoDCIXChVSZWxlYXNlVGlja2V0UmVzcG9uc2UiXQoUU3VibWl0UmVjZWlwdFJlcXVlc3QSMgoHcmVjZWlwdBgBIAEoCzIhLnN0cmVhbWp1cnkudjEuV2l0aGhvbGRpbmdSZWNlaXB0EhEKCWhvcF9jb3VudBgCIAEoDSIXChVTdWJtaXRSZWNlaXB0UmVzcG9uc2UyoAIKDUlzc3VlclNlcnZpY2USVwoMSXNzdWVUaWNrZXRzEiIuc3RyZWFtanVyeS52MS5Jc3N1ZVRpY2tldHNSZXF1ZXN0GiMuc3RyZWFtanVyeS52MS5Jc3N1ZVRpY2tldHNSZXNwb25zZRJaCg1SZWxlYXNlVGlja2V0EiMuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVxdWVzdBokLnN0cmVhbWp1cnkudjEuUmVsZWFzZVRpY2tldFJlc3BvbnNlEloKDVN1Ym1pdFJlY2VpcHQSIy5zdHJlYW1qdXJ5LnYxLlN1Ym1pdFJlY2VpcHRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5TdWJtaXRSZWNlaXB0UmVzcG9uc2VCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
 
 /**
+ * @generated from message streamjury.v1.IssueTicketsRequest
+ */
+export type IssueTicketsRequest = Message<"streamjury.v1.IssueTicketsRequest"> & {
+  /**
+   * Must be the network's wire version. An older client is told to upgrade.
+   *
+   * @generated from field: uint32 wire_version = 1;
+   */
+  wireVersion: number;
+
+  /**
+   * At most 128.
+   *
+   * @generated from field: repeated streamjury.v1.IssueTicketRequest requests = 2;
+   */
+  requests: IssueTicketRequest[];
+};
+
+/**
+ * Describes the message streamjury.v1.IssueTicketsRequest.
+ * Use `create(IssueTicketsRequestSchema)` to create a new message.
+ */
+export const IssueTicketsRequestSchema: GenMessage<IssueTicketsRequest> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 0);
+
+/**
+ * @generated from message streamjury.v1.IssueTicketsResponse
+ */
+export type IssueTicketsResponse = Message<"streamjury.v1.IssueTicketsResponse"> & {
+  /**
+   * One for each request.
+   *
+   * @generated from field: repeated streamjury.v1.TicketResult results = 1;
+   */
+  results: TicketResult[];
+};
+
+/**
+ * Describes the message streamjury.v1.IssueTicketsResponse.
+ * Use `create(IssueTicketsResponseSchema)` to create a new message.
+ */
+export const IssueTicketsResponseSchema: GenMessage<IssueTicketsResponse> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 1);
+
+/**
+ * @generated from message streamjury.v1.TicketResult
+ */
+export type TicketResult = Message<"streamjury.v1.TicketResult"> & {
+  /**
+   * With the code `not_found` it is the last grant of a closed stream.
+   *
+   * @generated from field: streamjury.v1.Grant grant = 1;
+   */
+  grant?: Grant | undefined;
+
+  /**
+   * A Connect code, as its number, or 0 for success.
+   *
+   * @generated from field: uint32 error_code = 2;
+   */
+  errorCode: number;
+
+  /**
+   * @generated from field: string error_message = 3;
+   */
+  errorMessage: string;
+};
+
+/**
+ * Describes the message streamjury.v1.TicketResult.
+ * Use `create(TicketResultSchema)` to create a new message.
+ */
+export const TicketResultSchema: GenMessage<TicketResult> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 2);
+
+/**
+ * IssueTicketRequest asks for the tickets of one subscriber key.
+ *
  * @generated from message streamjury.v1.IssueTicketRequest
  */
 export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
@@ -38,22 +116,8 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
   token: string;
 
   /**
-   * Must be 2. An older client is told to upgrade.
-   *
-   * @generated from field: uint32 wire_version = 4;
-   */
-  wireVersion: number;
-
-  /**
-   * True when the stream's home issuer is unreachable: this issuer then answers with a grant, not a redirect.
-   *
-   * @generated from field: bool refuses_redirect = 5;
-   */
-  refusesRedirect: boolean;
-
-  /**
-   * In a renewal, a ticket of the previous grant. If its stream has closed within the retention time, the error NOT_FOUND
-   * may have a Grant as its detail, whose route is the stream's last.
+   * In a renewal, the ticket of the previous grant, whose slot the subscriber keeps while its relay has room. If its stream
+   * has closed within the retention time, the result may have a last grant.
    *
    * @generated from field: streamjury.v1.Ticket previous_ticket = 6;
    */
@@ -80,7 +144,7 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
   knownRouteVersion: bigint;
 
   /**
-   * The signature of a ReleaseTicketRequest for previous_ticket. With it the token may belong to another account.
+   * The signature of a ReleaseTicketRequest for previous_ticket. Without it the request is a join.
    *
    * @generated from field: bytes release_signature = 10;
    */
@@ -100,38 +164,7 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
  * Use `create(IssueTicketRequestSchema)` to create a new message.
  */
 export const IssueTicketRequestSchema: GenMessage<IssueTicketRequest> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 0);
-
-/**
- * @generated from message streamjury.v1.IssueTicketResponse
- */
-export type IssueTicketResponse = Message<"streamjury.v1.IssueTicketResponse"> & {
-  /**
-   * @generated from oneof streamjury.v1.IssueTicketResponse.outcome
-   */
-  outcome: {
-    /**
-     * @generated from field: streamjury.v1.Grant grant = 1;
-     */
-    value: Grant;
-    case: "grant";
-  } | {
-    /**
-     * The address of the stream's home issuer, which counts its audience; or, if that one is full, of another issuer.
-     *
-     * @generated from field: string redirect_address = 2;
-     */
-    value: string;
-    case: "redirectAddress";
-  } | { case: undefined; value?: undefined };
-};
-
-/**
- * Describes the message streamjury.v1.IssueTicketResponse.
- * Use `create(IssueTicketResponseSchema)` to create a new message.
- */
-export const IssueTicketResponseSchema: GenMessage<IssueTicketResponse> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 1);
+  messageDesc(file_streamjury_v1_issuer, 3);
 
 /**
  * Grant is everything that a subscriber needs; it never reads the ledger.
@@ -162,12 +195,12 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
   route?: StreamRoute | undefined;
 
   /**
-   * The ticket to show when the first is about to expire and no issuer answers. It lasts as long as the token, 24 hours
-   * at most, and is absent when the first does too.
+   * The stage after ticket, to show when that is about to expire and no issuer answers. It is best effort, lasts as long as
+   * the token and 24 hours at most, and is absent when ticket does too.
    *
-   * @generated from field: streamjury.v1.Ticket reserve_ticket = 6;
+   * @generated from field: streamjury.v1.Ticket long_ticket = 6;
    */
-  reserveTicket?: Ticket | undefined;
+  longTicket?: Ticket | undefined;
 
   /**
    * Network time when the grant was issued.
@@ -214,14 +247,14 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
 
   /**
    * For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
-   * and the route's publisher keys, sponsor key and endorsement.
+   * and the route's publisher keys, sponsor key, endorsement and last run.
    *
    * @generated from field: bytes keys_signature = 13;
    */
   keysSignature: Uint8Array;
 
   /**
-   * In a first grant: what a subscription of new messages shows its primary relay before ticket, as an auditor does. It
+   * In a first grant: the stages that a subscription of new messages shows its primary relay before ticket, as an auditor does. It
    * shows the next one when the stream has advanced by half of the batch_limit.
    *
    * @generated from field: repeated streamjury.v1.Ticket limited_tickets = 14;
@@ -237,7 +270,7 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
 
   /**
    * True when the issuer has no contact with the ledger, so that another one may have a newer route. For a closed stream:
-   * true when the route may not be its last, so that its relays cannot prove the end.
+   * true when the route may not be its last.
    *
    * @generated from field: bool stale = 16;
    */
@@ -265,7 +298,7 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
  * Use `create(GrantSchema)` to create a new message.
  */
 export const GrantSchema: GenMessage<Grant> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 2);
+  messageDesc(file_streamjury_v1_issuer, 4);
 
 /**
  * @generated from message streamjury.v1.PayloadKey
@@ -287,7 +320,7 @@ export type PayloadKey = Message<"streamjury.v1.PayloadKey"> & {
  * Use `create(PayloadKeySchema)` to create a new message.
  */
 export const PayloadKeySchema: GenMessage<PayloadKey> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 3);
+  messageDesc(file_streamjury_v1_issuer, 5);
 
 /**
  * @generated from message streamjury.v1.ReleaseTicketRequest
@@ -311,7 +344,7 @@ export type ReleaseTicketRequest = Message<"streamjury.v1.ReleaseTicketRequest">
  * Use `create(ReleaseTicketRequestSchema)` to create a new message.
  */
 export const ReleaseTicketRequestSchema: GenMessage<ReleaseTicketRequest> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 4);
+  messageDesc(file_streamjury_v1_issuer, 6);
 
 /**
  * @generated from message streamjury.v1.ReleaseTicketResponse
@@ -324,7 +357,7 @@ export type ReleaseTicketResponse = Message<"streamjury.v1.ReleaseTicketResponse
  * Use `create(ReleaseTicketResponseSchema)` to create a new message.
  */
 export const ReleaseTicketResponseSchema: GenMessage<ReleaseTicketResponse> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 5);
+  messageDesc(file_streamjury_v1_issuer, 7);
 
 /**
  * @generated from message streamjury.v1.SubmitReceiptRequest
@@ -334,6 +367,13 @@ export type SubmitReceiptRequest = Message<"streamjury.v1.SubmitReceiptRequest">
    * @generated from field: streamjury.v1.WithholdingReceipt receipt = 1;
    */
   receipt?: WithholdingReceipt | undefined;
+
+  /**
+   * The issuers that have passed the request on toward the counter.
+   *
+   * @generated from field: uint32 hop_count = 2;
+   */
+  hopCount: number;
 };
 
 /**
@@ -341,7 +381,7 @@ export type SubmitReceiptRequest = Message<"streamjury.v1.SubmitReceiptRequest">
  * Use `create(SubmitReceiptRequestSchema)` to create a new message.
  */
 export const SubmitReceiptRequestSchema: GenMessage<SubmitReceiptRequest> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 6);
+  messageDesc(file_streamjury_v1_issuer, 8);
 
 /**
  * @generated from message streamjury.v1.SubmitReceiptResponse
@@ -354,7 +394,7 @@ export type SubmitReceiptResponse = Message<"streamjury.v1.SubmitReceiptResponse
  * Use `create(SubmitReceiptResponseSchema)` to create a new message.
  */
 export const SubmitReceiptResponseSchema: GenMessage<SubmitReceiptResponse> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 7);
+  messageDesc(file_streamjury_v1_issuer, 9);
 
 /**
  * IssuerService is a sponsor's ticket issuer. Its TLS key is the sponsor's service key, and its certificate carries the
@@ -364,14 +404,14 @@ export const SubmitReceiptResponseSchema: GenMessage<SubmitReceiptResponse> = /*
  */
 export const IssuerService: GenService<{
   /**
-   * IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
+   * IssueTickets issues or renews the tickets of a watchlist. Any issuer serves any stream.
    *
-   * @generated from rpc streamjury.v1.IssuerService.IssueTicket
+   * @generated from rpc streamjury.v1.IssuerService.IssueTickets
    */
-  issueTicket: {
+  issueTickets: {
     methodKind: "unary";
-    input: typeof IssueTicketRequestSchema;
-    output: typeof IssueTicketResponseSchema;
+    input: typeof IssueTicketsRequestSchema;
+    output: typeof IssueTicketsResponseSchema;
   },
   /**
    * ReleaseTicket removes a departing subscriber from the stream's audience count.
@@ -385,7 +425,7 @@ export const IssuerService: GenService<{
   },
   /**
    * SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
-   * It fails with `unavailable` when the issuer does not know the subscription, which then renews its ticket and retries.
+   * It fails with `unavailable` when the counter does not know the subscription, which then renews its ticket and retries.
    *
    * @generated from rpc streamjury.v1.IssuerService.SubmitReceipt
    */

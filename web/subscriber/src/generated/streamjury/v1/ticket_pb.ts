@@ -10,10 +10,11 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/ticket.proto.
  */
 export const file_streamjury_v1_ticket: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3RpY2tldC5wcm90bxINc3RyZWFtanVyeS52MSKjAQoGVGlja2V0EhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEhYKDnN1YnNjcmliZXJfa2V5GAMgASgMEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEQoJc2lnbmF0dXJlGAUgASgMEg8KB3Jlc2VydmUYBiABKAgSEwoLYmF0Y2hfbGltaXQYByABKA0SEAoIcmVsYXlfaWQYCCABKA0iNwoLUmVwb3J0UmlnaHQSFQoNZXhwaXJlc19hdF9tcxgBIAEoAxIRCglzaWduYXR1cmUYAiABKAwirQIKB1JlY2VpcHQSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEAoIcmVsYXlfaWQYAiABKA0SDQoFbm9uY2UYAyABKAwSFgoOcmVjZWl2ZWRfY291bnQYBCABKA0SFAoMbWlzc2VkX2NvdW50GAUgASgNEgwKBGhlYWQYBiABKAQSFAoMc2lnbmVkX2F0X21zGAcgASgDEhMKC3VuYXZhaWxhYmxlGAggASgIEhEKCXNpZ25hdHVyZRgJIAEoDBIbChNzdWJzY3JpcHRpb25fYWdlX21zGAogASgDEhEKCXdlYnNvY2tldBgLIAEoCBIwCgxyZXBvcnRfcmlnaHQYDCABKAsyGi5zdHJlYW1qdXJ5LnYxLlJlcG9ydFJpZ2h0IocCChJXaXRoaG9sZGluZ1JlY2VpcHQSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEAoIcmVsYXlfaWQYAiABKA0SDQoFZXBvY2gYAyABKAQSEwoLZHVyYXRpb25fbXMYBCABKAMSFwoPbG9zc19taWxsaW9udGhzGAUgASgNEhkKEW91dGFnZV9taWxsaW9udGhzGAYgASgNEhEKCXNpZ25hdHVyZRgHIAEoDBIRCglvdXRhZ2VfbXMYCCABKA0SHgoWbWluX3JlY2VpcHRfbWlsbGlvbnRocxgJIAEoDRIaChJsb3N0X21lc3NhZ2VfY291bnQYCiABKA0iTgoVU2VydmljZUtleUVuZG9yc2VtZW50EhIKCm5ldHdvcmtfaWQYASABKAwSDgoGc2VyaWFsGAIgASgEEhEKCXNpZ25hdHVyZRgDIAEoDEIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3RpY2tldC5wcm90bxINc3RyZWFtanVyeS52MSKMAgoGVGlja2V0EhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEhYKDnN1YnNjcmliZXJfa2V5GAMgASgMEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEQoJc2lnbmF0dXJlGAUgASgMEhMKC2JhdGNoX2xpbWl0GAcgASgNEhAKCHJlbGF5X2lkGAggASgNEhMKC2Jlc3RfZWZmb3J0GFAgASgIEjIKDmVhcmxpZXJfc3RhZ2VzGFEgAygLMhouc3RyZWFtanVyeS52MS5UaWNrZXRTdGFnZRIRCgluZXh0X2hhc2gYUiABKAwSFgoOcmV2b2NhdGlvbl90YWcYUyABKAZKBAgGEAciTgoLVGlja2V0U3RhZ2USEwoLYmF0Y2hfbGltaXQYASABKA0SFQoNZXhwaXJlc19hdF9tcxgCIAEoAxITCgtiZXN0X2VmZm9ydBgDIAEoCCI3CgtSZXBvcnRSaWdodBIVCg1leHBpcmVzX2F0X21zGAEgASgDEhEKCXNpZ25hdHVyZRgCIAEoDCKtAgoHUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVub25jZRgDIAEoDBIWCg5yZWNlaXZlZF9jb3VudBgEIAEoDRIUCgxtaXNzZWRfY291bnQYBSABKA0SDAoEaGVhZBgGIAEoBBIUCgxzaWduZWRfYXRfbXMYByABKAMSEwoLdW5hdmFpbGFibGUYCCABKAgSEQoJc2lnbmF0dXJlGAkgASgMEhsKE3N1YnNjcmlwdGlvbl9hZ2VfbXMYCiABKAMSEQoJd2Vic29ja2V0GAsgASgIEjAKDHJlcG9ydF9yaWdodBgMIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQihwIKEldpdGhob2xkaW5nUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtkdXJhdGlvbl9tcxgEIAEoAxIXCg9sb3NzX21pbGxpb250aHMYBSABKA0SGQoRb3V0YWdlX21pbGxpb250aHMYBiABKA0SEQoJc2lnbmF0dXJlGAcgASgMEhEKCW91dGFnZV9tcxgIIAEoDRIeChZtaW5fcmVjZWlwdF9taWxsaW9udGhzGAkgASgNEhoKEmxvc3RfbWVzc2FnZV9jb3VudBgKIAEoDSJOChVTZXJ2aWNlS2V5RW5kb3JzZW1lbnQSEgoKbmV0d29ya19pZBgBIAEoDBIOCgZzZXJpYWwYAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
 
 /**
- * Ticket admits one subscriber key to one stream, at any of its relays. Nothing in it shows whether its holder is
+ * Ticket admits one subscriber key to one stream, at any of its relays. It is one stage of a chain that has one signature,
+ * and its holder shows the stages in turn. Nothing in it shows whether a later stage exists, or whether its holder is
  * billed, may report, or audits.
  *
  * @generated from message streamjury.v1.Ticket
@@ -44,18 +45,12 @@ export type Ticket = Message<"streamjury.v1.Ticket"> & {
   expiresAtMs: bigint;
 
   /**
-   * By the sponsor's service key, over the stream's scope and the other fields.
+   * By the sponsor's service key, over the stream's scope, slot, subscriber_key, relay_id, revocation_tag and the hash of
+   * the first stage.
    *
    * @generated from field: bytes signature = 5;
    */
   signature: Uint8Array;
-
-  /**
-   * Marks a grant's reserve_ticket, which no issuer counts against a relay's capacity. It selects the signature's domain.
-   *
-   * @generated from field: bool reserve = 6;
-   */
-  reserve: boolean;
 
   /**
    * Above 0 in a limited ticket, which has no repairs. Relay relay_id sends at most this many batches for its slot and
@@ -66,9 +61,37 @@ export type Ticket = Message<"streamjury.v1.Ticket"> & {
   batchLimit: number;
 
   /**
+   * The holder of the slot's position when the ticket was signed.
+   *
    * @generated from field: uint32 relay_id = 8;
    */
   relayId: number;
+
+  /**
+   * The sponsor holds no relay liable for this stage, and a full relay closes it first.
+   *
+   * @generated from field: bool best_effort = 80;
+   */
+  bestEffort: boolean;
+
+  /**
+   * @generated from field: repeated streamjury.v1.TicketStage earlier_stages = 81;
+   */
+  earlierStages: TicketStage[];
+
+  /**
+   * The hash of the next stage, or 16 random bytes. A stage's hash covers its three terms and its next_hash.
+   *
+   * @generated from field: bytes next_hash = 82;
+   */
+  nextHash: Uint8Array;
+
+  /**
+   * Lets a relay recognize the ticket once the sponsor has revoked its account, and not before.
+   *
+   * @generated from field: fixed64 revocation_tag = 83;
+   */
+  revocationTag: bigint;
 };
 
 /**
@@ -77,6 +100,35 @@ export type Ticket = Message<"streamjury.v1.Ticket"> & {
  */
 export const TicketSchema: GenMessage<Ticket> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_ticket, 0);
+
+/**
+ * TicketStage has the fields of Ticket that differ between the stages of one chain.
+ *
+ * @generated from message streamjury.v1.TicketStage
+ */
+export type TicketStage = Message<"streamjury.v1.TicketStage"> & {
+  /**
+   * @generated from field: uint32 batch_limit = 1;
+   */
+  batchLimit: number;
+
+  /**
+   * @generated from field: int64 expires_at_ms = 2;
+   */
+  expiresAtMs: bigint;
+
+  /**
+   * @generated from field: bool best_effort = 3;
+   */
+  bestEffort: boolean;
+};
+
+/**
+ * Describes the message streamjury.v1.TicketStage.
+ * Use `create(TicketStageSchema)` to create a new message.
+ */
+export const TicketStageSchema: GenMessage<TicketStage> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_ticket, 1);
 
 /**
  * ReportRight lets one subscriber key report loss at the primary relay of its slot. The primary never sees it.
@@ -102,7 +154,7 @@ export type ReportRight = Message<"streamjury.v1.ReportRight"> & {
  * Use `create(ReportRightSchema)` to create a new message.
  */
 export const ReportRightSchema: GenMessage<ReportRight> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_ticket, 1);
+  messageDesc(file_streamjury_v1_ticket, 2);
 
 /**
  * Receipt is a subscriber's statement about one relay. It answers a Probe or, without a nonce, reports loss.
@@ -192,7 +244,7 @@ export type Receipt = Message<"streamjury.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_ticket, 2);
+  messageDesc(file_streamjury_v1_ticket, 3);
 
 /**
  * WithholdingReceipt is a billed subscriber's claim against the pay of its primary relay for one epoch.
@@ -269,7 +321,7 @@ export type WithholdingReceipt = Message<"streamjury.v1.WithholdingReceipt"> & {
  * Use `create(WithholdingReceiptSchema)` to create a new message.
  */
 export const WithholdingReceiptSchema: GenMessage<WithholdingReceipt> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_ticket, 3);
+  messageDesc(file_streamjury_v1_ticket, 4);
 
 /**
  * ServiceKeyEndorsement is the content of SponsorServices.endorsement. With it a client that trusts the sponsor key
@@ -303,5 +355,5 @@ export type ServiceKeyEndorsement = Message<"streamjury.v1.ServiceKeyEndorsement
  * Use `create(ServiceKeyEndorsementSchema)` to create a new message.
  */
 export const ServiceKeyEndorsementSchema: GenMessage<ServiceKeyEndorsement> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_ticket, 4);
+  messageDesc(file_streamjury_v1_ticket, 5);
 

@@ -1,4 +1,4 @@
-package issuer
+package claims
 
 import (
 	"bufio"
@@ -28,13 +28,12 @@ const (
 	maxEpoch      = protocol.Epoch(math.MaxInt64)
 )
 
-// logEntry is one of: a tick, a receipt with its sender, or accepted claims with their batch ID.
+// logEntry is one of: a tick, a receipt with its sender, or the claims that an earlier release accepted.
 type logEntry struct {
 	Tick    *loggedTick               `json:"tick,omitempty"`
 	Receipt *apiv1.WithholdingReceipt `json:"receipt,omitempty"`
 	Sender  *loggedSender             `json:"sender,omitempty"`
 	Claims  []*apiv1.AccountClaim     `json:"claims,omitempty"`
-	BatchID uint64                    `json:"batch_id,omitempty"`
 }
 
 // loggedSender is a withholding.Subscription.
@@ -46,7 +45,6 @@ type loggedSender struct {
 	RightProbability float64              `json:"right_probability"`
 	AssignedUntil    protocol.Timestamp   `json:"assigned_until_ms"`
 	AssignedPeriods  []withholding.Period `json:"assigned_periods,omitempty"`
-	MovedAt          protocol.Timestamp   `json:"moved_at_ms,omitempty"`
 	ReceiptHash      uint64               `json:"receipt_hash,omitempty"`
 }
 
@@ -62,13 +60,12 @@ type loggedTick struct {
 
 type loggedLoad struct {
 	Stream             protocol.StreamID `json:"id"`
-	IsHome             bool              `json:"home,omitempty"`
 	MessagesPerEpoch   uint64            `json:"rate,omitempty"`
 	PayPerEpoch        uint64            `json:"pay,omitempty"`
 	KeyChange          *apiv1.KeyChange  `json:"key_change,omitempty"`
 	RouteVersion       uint64            `json:"route_version,omitempty"`
 	IsPublisherStopped bool              `json:"publisher_stopped,omitempty"`
-	// Positions holds each relay's ID, subscriber count, billed count and the other issuers' count.
+	// Positions holds each relay's ID, subscriber count, billed count and, from an earlier release, the other issuers' count.
 	Positions [][4]float64 `json:"positions"`
 }
 
@@ -77,9 +74,9 @@ func newLoggedTick(tick withholding.Tick, loads []withholding.StreamLoad) *logge
 	for index, load := range loads {
 		positions := make([][4]float64, len(load.Positions))
 		for index, position := range load.Positions {
-			positions[index] = [4]float64{float64(position.Relay), position.SubscriberCount, position.BilledCount, position.OtherCount}
+			positions[index] = [4]float64{float64(position.Relay), position.SubscriberCount, position.BilledCount}
 		}
-		logged.Loads[index] = loggedLoad{load.Stream, load.IsHome, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, load.RouteVersion, load.IsPublisherStopped, positions}
+		logged.Loads[index] = loggedLoad{load.Stream, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, load.RouteVersion, load.IsPublisherStopped, positions}
 	}
 	return logged
 }
@@ -89,10 +86,11 @@ func (t *loggedTick) decode() (withholding.Tick, []withholding.StreamLoad) {
 	for index, load := range t.Loads {
 		positions := make([]withholding.PositionLoad, len(load.Positions))
 		for index, position := range load.Positions {
-			positions[index] = withholding.PositionLoad{Relay: protocol.RelayID(position[0]), SubscriberCount: position[1], BilledCount: position[2], OtherCount: position[3]}
+			// The other issuers' subscribers count as billed, which gives this one's receipts their least weight.
+			positions[index] = withholding.PositionLoad{Relay: protocol.RelayID(position[0]), SubscriberCount: position[1] + position[3], BilledCount: position[2] + position[3]}
 		}
 		loads[index] = withholding.StreamLoad{
-			Stream: load.Stream, IsHome: load.IsHome, MessagesPerEpoch: load.MessagesPerEpoch, PayPerEpoch: load.PayPerEpoch, KeyChange: load.KeyChange,
+			Stream: load.Stream, MessagesPerEpoch: load.MessagesPerEpoch, PayPerEpoch: load.PayPerEpoch, KeyChange: load.KeyChange,
 			RouteVersion: load.RouteVersion, IsPublisherStopped: load.IsPublisherStopped, Positions: positions,
 		}
 	}

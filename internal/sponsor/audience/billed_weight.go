@@ -1,42 +1,41 @@
-package issuer
+package audience
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/sponsor/weighting"
 	"github.com/streamjury/streamjury/internal/sponsor/withholding"
 )
 
-// weighBilledLeases lets a billed subscription count less when its account's limit for each subscription is under half
+// weighBilledSubscriptions lets a billed subscription count less when its account's limit for each subscription is under half
 // of the median account's. A relay with one billed account could otherwise dilute its loss with idle subscriptions.
-// Claims are shares of a relay's peak load, so a released lease uses up the limit too, and a brief one as many as would
+// Claims are shares of a relay's peak load, so a released subscription uses up the limit too, and a brief one as many as would
 // fill an epoch. One that an earlier tick counted does so once more after its expiry, because it can be part of a peak since.
-func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
-	type accountLimit struct{ limit, leaseCount float64 }
-	accounts := map[accountID]accountLimit{}
-	t.visitAudiences(func(a *audience) {
-		for _, held := range a.leases {
+func (c *Counter) weighBilledSubscriptions(now protocol.Timestamp) {
+	type accountLimit struct{ limit, subscriptionCount float64 }
+	accounts := map[AccountID]accountLimit{}
+	c.visitAudiences(func(_ protocol.StreamID, a *streamAudience) {
+		for _, held := range a.subscriptions {
 			if held.usesLimit = held.isBilled() && (held.expiresAt > now || held.billedWeight > 0); held.usesLimit {
-				known, count := accounts[held.account], t.leaseDuration/rules.WindowEpochs/max(held.accessDuration, minTicketLifetime)
-				accounts[held.account] = accountLimit{max(known.limit, held.withholdingLimit), known.leaseCount + float64(max(1, count))}
+				known, count := accounts[held.account], c.limits.CountedDuration/rules.WindowEpochs/max(held.accessDuration, ticket.MinLifetime)
+				accounts[held.account] = accountLimit{max(known.limit, held.withholdingLimit), known.subscriptionCount + float64(max(1, count))}
 			}
 		}
 	})
-	limitsPerLease, fullLimit := make([]float64, 0, len(accounts)), 0.0
+	limitsPerSubscription, fullLimit := make([]float64, 0, len(accounts)), 0.0
 	for _, known := range accounts {
-		limitsPerLease = append(limitsPerLease, known.limit/known.leaseCount)
+		limitsPerSubscription = append(limitsPerSubscription, known.limit/known.subscriptionCount)
 	}
-	if len(limitsPerLease) > 0 {
-		fullLimit = weighting.FindMedian(limitsPerLease) / 2
+	if len(limitsPerSubscription) > 0 {
+		fullLimit = weighting.FindMedian(limitsPerSubscription) / 2
 	}
-	t.visitAudiences(func(a *audience) {
-		for _, held := range a.leases {
+	c.visitAudiences(func(_ protocol.StreamID, a *streamAudience) {
+		for _, held := range a.subscriptions {
 			if known := accounts[held.account]; held.usesLimit {
-				held.billedWeight = min(1, known.limit/known.leaseCount/fullLimit)
+				held.billedWeight = min(1, known.limit/known.subscriptionCount/fullLimit)
 			}
 		}
 	})
@@ -44,10 +43,10 @@ func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 
 // recordBilledWeights keeps the mean of the weights that the ticks of epoch have counted, because its receipts arrive when
 // they may have changed. It returns the revisions that give the ticks' counts those means too.
-func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch, now protocol.Timestamp) (revisions []withholding.WeightRevision) {
-	t.visitAudiences(func(a *audience) {
+func (c *Counter) recordBilledWeights(epoch protocol.Epoch, now protocol.Timestamp) (revisions []withholding.WeightRevision) {
+	c.visitAudiences(func(_ protocol.StreamID, a *streamAudience) {
 		indexes := map[withholding.WeightRevision]int{}
-		for _, held := range a.leases {
+		for _, held := range a.subscriptions {
 			claimed, weight := held.openClaims(epoch), float32(held.billedWeight)
 			if weight == 0 {
 				continue
@@ -69,16 +68,4 @@ func (t *audienceTable) recordBilledWeights(epoch protocol.Epoch, now protocol.T
 		}
 	})
 	return revisions
-}
-
-// visitAudiences holds the mutex during each call of visit, and releases it between them.
-func (t *audienceTable) visitAudiences(visit func(*audience)) {
-	t.mutex.Lock()
-	audiences := slices.Collect(maps.Values(t.audiences))
-	t.mutex.Unlock()
-	for _, a := range audiences {
-		t.mutex.Lock()
-		visit(a)
-		t.mutex.Unlock()
-	}
 }

@@ -1,4 +1,4 @@
-package issuer
+package claims
 
 import (
 	"testing"
@@ -8,15 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // startMaintenance removes relay 1 from its position, and returns the function that restores it.
 func (f *claimFixture) startMaintenance() (endMaintenance func()) {
-	restored := f.audiences.routes[1].CloneVT()
+	restored := f.Routes[1].CloneVT()
 	f.moveFirstPosition()
-	f.audiences.routes[1].RouteVersion++
+	f.Routes[1].RouteVersion++
 	restored.RouteVersion += 2
-	return func() { f.audiences.routes[1] = restored }
+	return func() { f.Routes[1] = restored }
 }
 
 func TestThirdMaintenanceClaimsNothingWithoutANewGrant(t *testing.T) {
@@ -41,7 +42,7 @@ func TestThirdMaintenanceClaimsNothingWithoutANewGrant(t *testing.T) {
 		require.NoError(t, f.submitReceipt(receipt), name)
 		f.runTicks(traffic.TicksPerEpoch)
 		claimedMs := f.sumOutageMs()
-		for _, batch := range f.issuer.receipts.listBatches() {
+		for _, batch := range f.store.ListBatches() {
 			claimedMs += batch.Claims[0].LossMs
 		}
 		assert.InDelta(t, test.expectedMs, claimedMs, 1, name)
@@ -60,20 +61,21 @@ func TestUndeliveredGrantDoesNotEndAnAssignment(t *testing.T) {
 		"the grants arrive":              {isDelivered: true, renewsBeforeReceipt: true, expectedMs: 240_000},
 	} {
 		f := newClaimFixture(t)
-		heldTicket := f.newTicket()
+		expiry := protocol.Timestamp(f.subscriber.Ticket.ExpiresAtMs)
 		requestGrant := func(isDelivered bool) {
-			if f.request.previous = heldTicket; !test.hasFixedExpiry {
-				f.request.expiresAt++
+			heldTicket := f.subscriber.Ticket
+			if f.Now++; test.hasFixedExpiry {
+				f.subscriber.Lifetime = expiry.Sub(f.Now)
 			}
-			if f.renewLease(); isDelivered {
-				heldTicket = f.newTicket()
+			if f.Subscribe(f.subscriber); !isDelivered {
+				f.subscriber.Ticket = heldTicket
 			}
 		}
 		f.runTicks(traffic.TicksPerEpoch + 10)
 		endMaintenance := f.startMaintenance()
 		for range 8 {
 			f.runTicks(1)
-			for range maxEarlierPrimaries {
+			for range 10 { // They exceed the primaries that the counter remembers.
 				requestGrant(test.isDelivered)
 			}
 		}
@@ -83,9 +85,7 @@ func TestUndeliveredGrantDoesNotEndAnAssignment(t *testing.T) {
 		if f.runTicks(3); test.renewsBeforeReceipt {
 			requestGrant(true)
 		}
-		receipt := f.newOutageReceipt(5*time.Minute, 4*time.Minute)
-		receipt.Ticket = heldTicket
-		require.NoError(t, f.submitReceipt(receipt), name)
+		require.NoError(t, f.submitOutage(5*time.Minute, 4*time.Minute), name)
 		f.runTicks(traffic.TicksPerEpoch)
 		assert.InDelta(t, test.expectedMs, f.sumOutageMs(), 1, name)
 	}

@@ -1,0 +1,169 @@
+package issuer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
+)
+
+// maxHopCount lets a request pass one issuer between its first one and the counter, and ends a loop between two that disagree.
+const maxHopCount = 2
+
+// counterChoice is the issuer that this one takes for the counter.
+type counterChoice struct {
+	// address is empty for this issuer.
+	address  string
+	chosenAt protocol.Timestamp
+}
+
+// election is an issuer's view of who counts. The counter is the first issuer that answers and has the ledger, or else
+// the first that answers. Two may count at once for a while; see findUnheardIssuer and withholding.NewBatches.
+type election struct {
+	// counter is nil before the first election.
+	counter atomic.Pointer[counterChoice]
+	// due holds a token after a request to the counter has failed.
+	due chan struct{}
+	// connectedAt is when the issuer last saw that it has the ledger, or nil.
+	connectedAt atomic.Pointer[time.Time]
+	// heardAt maps an issuer's index to the protocol.Timestamp of its last sightings.
+	heardAt sync.Map
+}
+
+// hasLedger outlasts a failover among the ledger's nodes, because a counter that resigns forgets its subscribers.
+func (i *Issuer) hasLedger() bool {
+	if i.config.View.IsConnected() {
+		i.election.connectedAt.Store(new(time.Now()))
+	}
+	connectedAt := i.election.connectedAt.Load()
+	return connectedAt != nil && time.Since(*connectedAt) < 2*i.getTickTimeout()
+}
+
+// GetIssuerStatus implements the RPC of that name.
+func (i *Issuer) GetIssuerStatus(ctx context.Context, _ *apiv1.GetIssuerStatusRequest) (*apiv1.GetIssuerStatusResponse, error) {
+	if err := i.authenticatePeer(ctx); err != nil {
+		return nil, err
+	}
+	return &apiv1.GetIssuerStatusResponse{LedgerConnected: i.hasLedger()}, nil
+}
+
+// followCounter repeats the election at each tick, and after a failure, until ctx ends.
+func (i *Issuer) followCounter(ctx context.Context) {
+	for retry.Sleep(ctx, resendInterval) == nil {
+		select {
+		case <-i.election.due:
+		case <-time.After(traffic.GetTickInterval(i.epochLength) - resendInterval):
+		case <-ctx.Done():
+		}
+		if i.electCounter(ctx); i.counter.NeedsReported() && i.config.View.IsConnected() {
+			i.readTraffic(ctx, nil)
+		}
+	}
+}
+
+func (i *Issuer) electCounter(ctx context.Context) {
+	address := i.findCounter(ctx, i.getRoutes().getIssuerAddresses())
+	if current := i.election.counter.Load(); ctx.Err() != nil || current != nil && current.address == address {
+		return
+	}
+	i.counter.SetCounting(address == "", i.getTime())
+	i.election.counter.Store(&counterChoice{address, i.getTime()})
+	if notify(i.sightings.added); address == "" {
+		i.config.Logger.Info("this issuer counts the sponsor's audiences")
+	} else {
+		i.config.Logger.Info("another issuer counts the sponsor's audiences", "address", address)
+	}
+}
+
+// findCounter returns the empty address for this issuer. One that is not among addresses comes last.
+func (i *Issuer) findCounter(ctx context.Context, addresses []string) string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ownIndex, own := min(i.config.ShardIndex, len(addresses)), &apiv1.GetIssuerStatusResponse{LedgerConnected: i.hasLedger()}
+	if addresses = slices.Concat(addresses[:ownIndex], []string{""}, addresses[min(ownIndex+1, len(addresses)):]); own.LedgerConnected {
+		addresses = addresses[:ownIndex+1]
+	}
+	answers := make([]chan *apiv1.GetIssuerStatusResponse, len(addresses))
+	for index, address := range addresses {
+		answers[index] = make(chan *apiv1.GetIssuerStatusResponse, 1)
+		go func() {
+			status := own
+			if address != "" { // A failed call leaves nil.
+				status, _ = issuerclient.Call(ctx, i.config.Peers, i.getPeer(address), apiv1connect.IssuerServiceClient.GetIssuerStatus, new(apiv1.GetIssuerStatusRequest))
+			}
+			answers[index] <- status
+		}()
+	}
+	firstIndex := ownIndex
+	for index, answer := range answers {
+		if status := <-answer; status.GetLedgerConnected() {
+			return addresses[index]
+		} else if status != nil {
+			firstIndex = min(firstIndex, index)
+		}
+	}
+	return addresses[firstIndex]
+}
+
+// callCounter calls serve if this issuer counts. Otherwise it adds 1 to hopCount, which is a field of request, and sends that to the counter.
+func callCounter[Request, Response any](ctx context.Context, i *Issuer, request *Request, hopCount *uint32,
+	method func(apiv1connect.IssuerServiceClient, context.Context, *Request) (*Response, error), serve func() (*Response, error),
+) (*Response, error) {
+	counter := i.election.counter.Load()
+	switch {
+	case counter != nil && counter.address == "":
+		return serve()
+	case counter == nil || *hopCount >= maxHopCount:
+		notify(i.election.due)
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the sponsor's issuers have not agreed on a counter"))
+	}
+	*hopCount++
+	response, err := issuerclient.Call(ctx, i.config.Peers, i.getPeer(counter.address), method, request)
+	if refusal, isConnect := errors.AsType[*connect.Error](err); isConnect && connect.IsWireError(err) {
+		return nil, connect.NewError(refusal.Code(), errors.New(refusal.Message()))
+	} else if err != nil {
+		notify(i.election.due)
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the counter at %s has not answered: %s", counter.address, err.Error()))
+	}
+	return response, nil
+}
+
+// CountSightings implements the RPC of that name.
+func (i *Issuer) CountSightings(ctx context.Context, request *apiv1.CountSightingsRequest) (*apiv1.CountSightingsResponse, error) {
+	if err := i.authenticatePeer(ctx); err != nil {
+		return nil, err
+	}
+	return i.passSightings(ctx, request)
+}
+
+func (i *Issuer) passSightings(ctx context.Context, request *apiv1.CountSightingsRequest) (*apiv1.CountSightingsResponse, error) {
+	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.CountSightings, func() (*apiv1.CountSightingsResponse, error) {
+		i.election.heardAt.Store(int(request.GetIssuerIndex()), i.getTime())
+		return i.counter.CountSightings(request, i.getRoutes().Routes), nil
+	})
+}
+
+// findUnheardIssuer returns the index of an issuer that reaches the ledger and not this counter, or -1. The counts then
+// lack that issuer's subscribers. One that has stopped sends no heartbeat either, and holds up nothing.
+func (i *Issuer) findUnheardIssuer(heartbeatsMs []int64) int {
+	for index, heartbeatMs := range heartbeatsMs {
+		stored, _ := i.election.heardAt.Load(index)
+		heardAt, _ := stored.(protocol.Timestamp)
+		if index != i.config.ShardIndex && protocol.Timestamp(heartbeatMs).Sub(max(heardAt, i.election.counter.Load().chosenAt)) > 2*i.getTickTimeout() {
+			return index
+		}
+	}
+	return -1
+}
