@@ -48,6 +48,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No peer has supplied a damaged record of {{ $labels.instance }}. Run `streamjury ledger repair`."
+      - alert: LedgerDiskFillsUp
+        expr: streamjury_ledger_disk_available_bytes < 0.1 * streamjury_ledger_disk_total_bytes or predict_linear(streamjury_ledger_disk_available_bytes[1d], 14 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is 90% full, or will be full in two weeks. Enlarge it, or set `retention`."
+      - alert: LedgerCompactionFails
+        expr: streamjury_ledger_compaction_failing == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot compress or move its old history. Check its log and its cold directory."
       - alert: LedgerDiskAltersData
         expr: increase(streamjury_ledger_history_repairs_total[1h]) > 0
         labels: {severity: warning}

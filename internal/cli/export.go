@@ -44,26 +44,34 @@ func (w *progressWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// downloadFile creates path only once the download is complete. The timeout applies to each wait for data.
-func (s *session) downloadFile(path string, download func(*client.Client, context.Context, io.Writer) error) error {
-	ledger, err := s.connect()
-	if err != nil {
+type downloadMethod = func(*client.Client, context.Context, io.Writer) error
+
+// downloadFile creates path only once the download is complete.
+func (s *session) downloadFile(path string, method downloadMethod) error {
+	if _, err := s.connect(); err != nil {
 		return err
 	}
-	ctx, extendTimeout, cancel := withIdleTimeout(s.ctx, s.Timeout)
-	defer cancel()
-	reportProgress := s.newProgressReporter()
-	counter := &progressWriter{report: func(byteCount int64) {
-		extendTimeout()
-		reportProgress("downloaded %d MiB", byteCount>>20)
-	}}
-	if err := durable.StreamNewFile(path, publicFileMode, func(file io.Writer) error {
-		counter.Writer = file
-		return download(ledger, ctx, counter)
+	var byteCount int64
+	if err := durable.StreamNewFile(path, publicFileMode, func(file io.Writer) (err error) {
+		byteCount, err = s.download(file, method)
+		return err
 	}); err != nil {
 		return err
 	}
-	return s.printRecord(output.NewRecord("file", path).Add("byte_count", counter.byteCount))
+	return s.printRecord(output.NewRecord("file", path).Add("byte_count", byteCount))
+}
+
+// download needs a connected session. The timeout applies to each wait for data.
+func (s *session) download(destination io.Writer, method downloadMethod) (byteCount int64, err error) {
+	ctx, extendTimeout, cancel := withIdleTimeout(s.ctx, s.Timeout)
+	defer cancel()
+	reportProgress := s.newProgressReporter()
+	counter := &progressWriter{Writer: destination, report: func(byteCount int64) {
+		extendTimeout()
+		reportProgress("downloaded %d MiB", byteCount>>20)
+	}}
+	err = method(s.ledger, ctx, counter)
+	return counter.byteCount, err
 }
 
 func withIdleTimeout(parent context.Context, timeout time.Duration) (ctx context.Context, extend, cancel func()) {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/platform/monitor"
@@ -54,6 +53,7 @@ type ledgerRunCommand struct {
 	dataDirectoryFlag
 	monitorFlag
 	lostMembersFlag
+	retentionFlags
 	MembershipFile           string `type:"path" env:"STREAMJURY_MEMBERSHIP_FILE" placeholder:"FILE" help:"File in which the node records the last change of members, to detect an old data directory. Keep it out of that directory's images. The default is the data directory's path with the suffix .membership."`
 	TrustClock               bool   `help:"Start from this host's clock even if it is over two minutes ahead of a running majority's. Pass it for one restart after a correct forward step of all clocks."`
 	APIListenAddress         string `env:"STREAMJURY_API_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the API. The default is the member's api_address."`
@@ -79,6 +79,7 @@ func (c *ledgerRunCommand) Run(s *session) error {
 		return node.Run(ctx, node.Config{
 			Genesis: initial, Key: key, Members: members, DataDirectory: c.DataDirectory, LostMemberIDs: c.LostMembers,
 			MembershipPath: cmp.Or(c.MembershipFile, filepath.Clean(c.DataDirectory)+".membership"),
+			Retention:      c.getRetention(),
 			TrustsClock:    c.TrustClock,
 			APIAddress:     c.APIListenAddress, PeerAddress: c.PeerListenAddress,
 			Limits: node.Limits{
@@ -89,25 +90,4 @@ func (c *ledgerRunCommand) Run(s *session) error {
 			Logger: logger, Metrics: health.Registry, OnServing: health.SetReady,
 		})
 	})
-}
-
-type ledgerBackupCommand struct {
-	adminKeyFlag
-	nodeKeyFlag
-	Out string `required:"" placeholder:"FILE" help:"File to create."`
-}
-
-func (c *ledgerBackupCommand) Run(s *session) error {
-	load := c.loadAdminKey
-	if c.AdminKey == "" && c.NodeKey != "" {
-		load = c.loadNodeKey
-	}
-	key, err := load()
-	if err != nil {
-		return err
-	}
-	if _, err := s.connectAs(key); err != nil {
-		return err
-	}
-	return s.downloadFile(c.Out, (*client.Client).Backup)
 }

@@ -82,7 +82,7 @@ func (c *ledgerInitCommand) Run(s *session) error {
 
 type ledgerRepairCommand struct {
 	dataDirectoryFlag
-	File string `arg:"" help:"A backup, an export, or history/records in another node's data directory."`
+	File string `arg:"" help:"A backup file, an export, or history/records in another node's data directory while that has no segments."`
 }
 
 func (c *ledgerRepairCommand) Run(s *session) error {
@@ -130,6 +130,7 @@ type ledgerRestoreCommand struct {
 	dataDirectoryFlag
 	nodeKeyFlag
 	lostMembersFlag
+	retentionFlags
 	Lineage string   `default:"restored" placeholder:"NAME" help:"Name of the new lineage, which the history records."`
 	Files   []string `arg:"" name:"file" help:"Output of 'ledger backup' or 'ledger salvage'. Of several, the one that holds the committed records of all the others is restored."`
 }
@@ -148,7 +149,7 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 	}
 	var files []machinestore.BackupFile
 	for _, path := range c.Files {
-		file, err := os.Open(path)
+		file, err := openBackup(initial, path)
 		if err != nil {
 			return usageError{err}
 		}
@@ -179,6 +180,7 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 	// Nodes order lineages by their start, so the new one must follow even a lineage that a wrong clock dated.
 	started, err := node.RestoreBackup(initial, c.DataDirectory, machinestore.LineageOptions{
 		Name: c.Lineage, Now: selection.LastLineageStart + 1, Backup: selection.Selected.Content, LostMemberIDs: c.LostMembers, NodeKey: nodeKey,
+		Retention: c.getRetention(),
 	})
 	if err != nil {
 		return fmt.Errorf("restore %s: %w", path, err)

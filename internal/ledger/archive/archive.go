@@ -36,7 +36,7 @@ type History interface {
 	GetRootHash(recordCount uint64) (protocol.Hash, error)
 }
 
-// Config configures an Archive. Every field is required.
+// Config configures an Archive. Every field but RetainedEpochCount is required.
 type Config struct {
 	FS vfs.FS
 	// Directory holds the archive and nothing else.
@@ -44,6 +44,8 @@ type Config struct {
 	Network   protocol.NetworkID
 	History   History
 	Logger    *slog.Logger
+	// RetainedEpochCount, unless 0, is the number of settled epochs whose events, earnings, charges and movements stay indexed.
+	RetainedEpochCount uint64
 }
 
 // Archive is safe for concurrent use. Only Run writes to it.

@@ -84,7 +84,11 @@ func newHistory() *memoryHistory {
 }
 
 func openArchive(t *testing.T, fs vfs.FS, history archive.History) (_ *archive.Archive, closeArchive func()) {
-	opened, err := archive.Open(archive.Config{FS: fs, Directory: "archive", History: history, Logger: slog.New(slog.DiscardHandler)})
+	return runArchive(t, archive.Config{FS: fs, Directory: "archive", History: history, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func runArchive(t *testing.T, config archive.Config) (_ *archive.Archive, closeArchive func()) {
+	opened, err := archive.Open(config)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)

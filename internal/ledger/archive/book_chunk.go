@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -52,6 +53,7 @@ func (w *recordWriter) addMovements(eventTimeMs int64, movements []*apiv1.Moveme
 		if w.progress.LastMovementMs = max(timeMs, w.progress.LastMovementMs); !isSmallRecord {
 			line.movement = w.encodeMessage(movement)
 		}
+		w.progress.FirstMovementMs = cmp.Or(w.progress.FirstMovementMs, w.progress.LastMovementMs)
 		for _, book := range appendBooks(books[:0], movement) {
 			w.addLine(w.openBook(book), w.progress.LastMovementMs, movement, line)
 		}

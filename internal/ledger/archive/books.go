@@ -92,6 +92,10 @@ func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present)
 		return sums
 	}
 	period = &apiv1.Period{StartMs: clampTime(period.GetStartMs()), EndMs: clampTime(cmp.Or(period.GetEndMs(), math.MaxInt64))}
+	// The totals before the first movement are zero, so such a statement needs no retained start.
+	if err = a.checkRetainedTime(period.EndMs); period.StartMs > current.FirstMovementMs {
+		err = a.checkRetainedTime(period.StartMs)
+	}
 	atStart, atEnd, atPresent := getTotals(period.StartMs), getTotals(period.EndMs), getTotals(math.MaxInt64)
 	if period.EndMs > present.TimeMs && getTotals(present.TimeMs).movementCount == atPresent.movementCount {
 		period = &apiv1.Period{StartMs: min(period.StartMs, present.TimeMs), EndMs: present.TimeMs}
@@ -121,6 +125,9 @@ func (a *Archive) GetBooksStartMs() int64 {
 
 // ListMovements lists the lines that GetStatement sums, oldest first. The cursor is a line's index in the book.
 func (a *Archive) ListMovements(book Book, period *apiv1.Period, page Page) (lines []*apiv1.DatedMovement, nextCursor uint64, err error) {
+	if err := a.checkRetainedTime(period.GetStartMs()); err != nil {
+		return nil, 0, err
+	}
 	atStart, err := a.getTotalsBefore(book, period.GetStartMs(), 0)
 	if err != nil {
 		return nil, 0, err

@@ -46,6 +46,9 @@ func (a *Archive) VisitCharges(
 	sponsorID protocol.SponsorID, streamID protocol.StreamID, epochs *apiv1.EpochRange, page Page, visit func(epoch uint64, charge *apiv1.StreamCharge),
 ) (nextCursor uint64, err error) {
 	first, last := resolveEpochs(epochs, page.Cursor>>32)
+	if err := a.checkRetainedEpoch(first); err != nil {
+		return 0, err
+	}
 	err = a.scan(encodeKey(omittedChargesTable, first), encodeKey(omittedChargesTable, last), ascending, func(key, _ []byte) (bool, error) {
 		return false, fmt.Errorf("epoch %d: %w", decodeNumber(key, 0), ErrChargesOmitted)
 	})

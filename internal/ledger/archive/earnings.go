@@ -102,6 +102,9 @@ func (a *Archive) ListEarnings(relay *apiv1.Relay, epochs *apiv1.EpochRange, pag
 	if first > last {
 		return nil, 0, nil
 	}
+	if err := a.checkRetainedEpoch(first); err != nil {
+		return nil, 0, err
+	}
 	earnings, readErr := a.readEarnings(relay.Id, first, last)
 	forfeits, err := a.attributeForfeits(relay, first)
 	for _, earning := range earnings {

@@ -186,6 +186,9 @@ func (a *Archive) commitBatch(writer *recordWriter) (err error) {
 	if len(a.cachedBooks) > maxCachedBooks {
 		clear(a.cachedBooks)
 	}
+	if err := a.pruneIndex(&writer.progress); err != nil {
+		return err
+	}
 	a.setProgress(writer.progress)
 	return nil
 }
@@ -214,7 +217,7 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 	case *apiv1.Event_CaseClosed:
 		w.addClosedCase(sequence, kind.CaseClosed)
 	case *apiv1.Event_MembershipFrozen:
-		w.set(encodeKey(membershipTable, kind.MembershipFrozen.GetEpoch()), encodeNumbers(sequence))
+		w.set(encodeKey(membershipTable, kind.MembershipFrozen.GetEpoch()), encodeNumbers(sequence, w.recordIndex))
 	case *apiv1.Event_EpochSettled:
 		settlement := kind.EpochSettled
 		w.set(encodeKey(settlementTable, settlement.Epoch), encodeNumbers(sequence, w.recordIndex))
@@ -226,6 +229,8 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 		w.addMovements(event.TimeMs, kind.MoneyMoved.Movements, false)
 	case *apiv1.Event_Court:
 		w.addCourtEvent(sequence, kind.Court)
+	case *apiv1.Event_RecordsRemoved:
+		w.addRemovedRecords(kind.RecordsRemoved)
 	case *apiv1.Event_RulesActivated:
 		if kind.RulesActivated.Version == 2 {
 			w.progress.BooksStartMs = event.TimeMs
@@ -239,7 +244,7 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 }
 
 func (w *recordWriter) addClosedCase(sequence uint64, closed *apiv1.Case) {
-	value := encodeNumbers(sequence, uint64(closed.Verdict))
+	value := encodeNumbers(sequence, w.recordIndex, uint64(closed.Verdict))
 	w.set(encodeKey(caseTable, closed.Id), value)
 	w.set(encodeKey(caseByAccusedTable, uint64(closed.AccusedId), closed.Id), value)
 	w.set(encodeKey(caseByVerdictTable, uint64(closed.Verdict), closed.Id), value)

@@ -39,6 +39,9 @@ func (a *Archive) ListRelayQuality(request *apiv1.ListRelayQualityRequest, relay
 
 // readQuality returns the selected relays of one group that have pay or a report, by ascending epoch and relay ID.
 func (a *Archive) readQuality(groupIndex, first, last uint64, isSelected func(relayID uint32) bool) ([]*apiv1.RelayQuality, error) {
+	if err := a.checkRetainedEpoch(first); err != nil {
+		return nil, err
+	}
 	// A deduction repeats its sponsor's total of receipts so far. All other counts add up.
 	type partKey struct {
 		epoch              uint64

@@ -21,6 +21,8 @@ type Page struct {
 
 // ReadEvents returns a bounded batch of the events from firstSequence on.
 func (a *Archive) ReadEvents(firstSequence uint64, includeCharges bool) (events []*apiv1.Event, err error) {
+	// The retention may pass during the scan.
+	defer func() { err = cmp.Or(a.checkRetainedSequence(firstSequence), err) }()
 	batchBytes := 0
 	err = a.scan(encodeKey(eventTable, firstSequence), encodeKey(eventTable, math.MaxUint64), ascending, func(key, value []byte) (bool, error) {
 		if endIndex := decodeNumber(key, 2); endIndex > 0 {
@@ -47,38 +49,38 @@ func (a *Archive) ReadEvents(firstSequence uint64, includeCharges bool) (events 
 }
 
 // GetSettlement returns nil for an epoch that is not settled.
-func (a *Archive) GetSettlement(epoch protocol.Epoch, includeCharges bool) (settlement *apiv1.Settlement, err error) {
-	key := encodeKey(settlementTable, uint64(epoch))
-	if !includeCharges {
-		event, err := a.getEventAt(key)
-		return event.GetEpochSettled(), err
-	}
-	value, err := a.getValue(key)
-	if value == nil {
+func (a *Archive) GetSettlement(epoch protocol.Epoch, includeCharges bool) (*apiv1.Settlement, error) {
+	location, err := a.getValue(encodeKey(settlementTable, uint64(epoch)))
+	if location == nil {
 		return nil, err
 	}
-	recordIndex := decodeNumber(value, 1)
-	err = a.config.History.ScanRecords(recordIndex, recordIndex+1, func(_ uint64, record []byte) error {
-		events, err := decodeEvents(record)
-		for _, event := range events {
-			if settled := event.GetEpochSettled(); settled != nil && settled.Epoch == uint64(epoch) {
-				settlement = settled
-			}
-		}
-		return err
-	})
-	return settlement, err
+	matches := func(event *apiv1.Event) bool { return event.GetEpochSettled().GetEpoch() == uint64(epoch) }
+	if includeCharges {
+		event, err := a.readRecordedEvent(decodeNumber(location, 1), matches)
+		return event.GetEpochSettled(), err
+	}
+	event, err := a.getEvent(location, matches)
+	if settlement := event.GetEpochSettled(); settlement != nil {
+		settlement.Charges = nil
+	}
+	return event.GetEpochSettled(), err
 }
 
 // GetMembership returns nil for an epoch that has not begun.
 func (a *Archive) GetMembership(epoch protocol.Epoch) (*apiv1.Membership, error) {
-	event, err := a.getEventAt(encodeKey(membershipTable, uint64(epoch)))
+	event, err := a.getEventAt(encodeKey(membershipTable, uint64(epoch)), func(event *apiv1.Event) bool {
+		return event.GetMembershipFrozen() != nil && event.GetMembershipFrozen().Epoch == uint64(epoch)
+	})
 	return event.GetMembershipFrozen(), err
+}
+
+func matchClosedCase(id uint64) func(*apiv1.Event) bool {
+	return func(event *apiv1.Event) bool { return event.GetCaseClosed().GetId() == id }
 }
 
 // GetClosedCase returns nil for a case that is open or unknown.
 func (a *Archive) GetClosedCase(id protocol.CaseID) (*apiv1.Case, error) {
-	event, err := a.getEventAt(encodeKey(caseTable, uint64(id)))
+	event, err := a.getEventAt(encodeKey(caseTable, uint64(id)), matchClosedCase(uint64(id)))
 	return event.GetCaseClosed(), err
 }
 
@@ -92,14 +94,15 @@ func (a *Archive) ListClosedCases(accusedID protocol.RelayID, verdict apiv1.Verd
 	}
 	last := append(prefix[:len(prefix):len(prefix)], encodeNumbers(cmp.Or(page.Cursor, math.MaxUint64))...)
 	err = a.scan(prefix, last, descending, func(key, value []byte) (bool, error) {
-		if !figures.MatchesVerdict(verdict, apiv1.Verdict(decodeNumber(value, 1))) {
+		if !figures.MatchesVerdict(verdict, apiv1.Verdict(decodeNumber(value, 2))) {
 			return true, nil
 		}
+		id := decodeNumber(key, len(key)/8-1)
 		if len(cases) == page.Size {
-			nextCursor = decodeNumber(key, len(key)/8-1)
+			nextCursor = id
 			return false, nil
 		}
-		event, err := a.getEvent(decodeNumber(value, 0))
+		event, err := a.getEvent(value, matchClosedCase(id))
 		cases = append(cases, event.GetCaseClosed())
 		return true, err
 	})

@@ -23,22 +23,36 @@ func (a *Archive) getValue(key []byte) ([]byte, error) {
 	return slices.Clone(value), nil
 }
 
-// getEventAt returns the event whose sequence number is stored at key, or nil.
-func (a *Archive) getEventAt(key []byte) (*apiv1.Event, error) {
-	value, err := a.getValue(key)
-	if value == nil {
+// getEventAt is getEvent for the location that is stored at key, and returns nil if there is none.
+func (a *Archive) getEventAt(key []byte, matches func(*apiv1.Event) bool) (*apiv1.Event, error) {
+	location, err := a.getValue(key)
+	if location == nil {
 		return nil, err
 	}
-	return a.getEvent(decodeNumber(value, 0))
+	return a.getEvent(location, matches)
 }
 
-func (a *Archive) getEvent(sequence uint64) (*apiv1.Event, error) {
-	value, err := a.getValue(encodeKey(eventTable, sequence))
+// getEvent returns the event at location, a sequence number and a record index. Past the retention it reads that record.
+func (a *Archive) getEvent(location []byte, matches func(*apiv1.Event) bool) (*apiv1.Event, error) {
+	value, err := a.getValue(encodeKey(eventTable, decodeNumber(location, 0)))
 	if err != nil {
 		return nil, err
+	} else if value == nil {
+		return a.readRecordedEvent(decodeNumber(location, 1), matches)
 	}
 	event := &apiv1.Event{}
 	return event, event.UnmarshalVT(value)
+}
+
+func (a *Archive) readRecordedEvent(recordIndex uint64, matches func(*apiv1.Event) bool) (found *apiv1.Event, _ error) {
+	err := a.config.History.ScanRecords(recordIndex, recordIndex+1, func(_ uint64, record []byte) error {
+		events, err := decodeEvents(record)
+		if index := slices.IndexFunc(events, matches); index >= 0 {
+			found = events[index]
+		}
+		return err
+	})
+	return found, err
 }
 
 type direction bool

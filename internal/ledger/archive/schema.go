@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion changes with the schema. An archive of another version is rebuilt, not migrated.
-const formatVersion = 3
+const formatVersion = 4
 
 // A key is a table byte followed by 8-byte big-endian numbers.
 type table byte
@@ -21,10 +21,10 @@ const (
 	eventTable                           // (sequence) -> Event, a settlement without its charges; (last sequence, span) -> nothing, for small records
 	settlementTable                      // (epoch) -> sequence, record index
 	summaryTable                         // (epoch) -> EpochSummary
-	membershipTable                      // (epoch) -> sequence
-	caseTable                            // (case ID) -> sequence, verdict
-	caseByAccusedTable                   // (relay ID, case ID) -> sequence, verdict
-	caseByVerdictTable                   // (verdict, case ID) -> sequence, verdict
+	membershipTable                      // (epoch) -> sequence, record index
+	caseTable                            // (case ID) -> sequence, record index, verdict
+	caseByAccusedTable                   // (relay ID, case ID) -> sequence, record index, verdict
+	caseByVerdictTable                   // (verdict, case ID) -> sequence, record index, verdict
 	earningTable                         // (relay ID / relaysPerValue, epoch) -> ListEarningsResponse
 	chargeTable                          // (sponsor ID, epoch, stream ID / streamsPerValue) -> Settlement with charges only
 	bookTable                            // (book, time, line count after the value) -> chunk
@@ -33,6 +33,9 @@ const (
 	forfeitTable                         // (relay ID, epoch of a forfeit) -> nothing
 	caseDeductionTable                   // (case ID, sequence, index) -> amount
 	omittedChargesTable                  // (epoch of a settlement that was abridged to no charges) -> nothing
+	removedRelayTable                    // (relay ID) -> Relay
+	removedStreamTable                   // (stream ID) -> Stream with its last route
+	removedIndexTable                    // (Selector, ID) -> nothing
 )
 
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to
@@ -75,6 +78,8 @@ type progress struct {
 	SettledEpoch uint64
 	// BooksStartMs is the time of the activation of rules 2, and LastMovementMs the date of the last movement.
 	BooksStartMs, LastMovementMs int64
+	FirstMovementMs              int64
+	Start                        retainedStart
 	// Totals since the last settlement.
 	ClosedCaseCount uint32
 	EjectionCount   uint32

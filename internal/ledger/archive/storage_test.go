@@ -19,7 +19,7 @@ import (
 
 var updateFixture = flag.Bool("update", false, "rewrite "+fixtureDirectory)
 
-const fixtureDirectory = "testdata/version3"
+const fixtureDirectory = "testdata/version4"
 
 func openDirectory(t *testing.T, directory string) *archive.Archive {
 	opened, err := archive.Open(archive.Config{FS: vfs.Default, Directory: directory, History: newHistory(), Logger: slog.New(slog.DiscardHandler)})
@@ -77,7 +77,7 @@ func TestFixtureOpensWithoutRebuild(t *testing.T) {
 }
 
 func TestOlderArchivesAreRebuilt(t *testing.T) {
-	for _, fixture := range []string{"testdata/version1", "testdata/version2"} {
+	for _, fixture := range []string{"testdata/version1", "testdata/version2", "testdata/version3"} {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
 		opened := openDirectory(t, directory)

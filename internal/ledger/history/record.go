@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // DecodeRecord returns the entry and the outcome in an encoded HistoryRecord.
@@ -19,4 +20,13 @@ func DecodeRecord(encoded []byte) (*apiv1.Entry, *apiv1.Outcome, error) {
 		return nil, nil, fmt.Errorf("decode outcome: %w", err)
 	}
 	return entry, outcome, nil
+}
+
+// DecodeSealTime returns the time in an encoded HistoryRecord of a seal.
+func DecodeSealTime(encoded []byte) (_ protocol.Timestamp, isSeal bool) {
+	record, entry := &apiv1.HistoryRecord{}, &apiv1.Entry{}
+	if record.UnmarshalVT(encoded) != nil || entry.UnmarshalVT(record.Entry) != nil {
+		return 0, false
+	}
+	return protocol.Timestamp(entry.GetSealRound().GetTimeMs()), entry.GetSealRound() != nil
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrSuperseded reports a write to an extension whose store has changed.
@@ -16,7 +14,7 @@ var ErrSuperseded = errors.New("history has advanced by other means")
 func (s *Store) NewExtension() (*Store, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	extension := &Store{fs: s.fs, directory: s.directory, tree: s.tree.Clone()}
+	extension := &Store{directory: s.directory, tree: s.tree.Clone()}
 	for index, file := range s.listFiles() {
 		*extension.listFiles()[index] = appendFile{
 			file:        extendedFile{storeFile: file.file, owner: s, generation: s.generation, recordCount: s.tree.GetRecordCount()},
@@ -49,44 +47,24 @@ func (s *Store) WriteProgress(write func(io.Writer) error) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	return replaceFile(s.fs, s.fs.PathJoin(s.directory, progressFileName), write)
+	return replaceFile(s.directory.fs, s.directory.getPath(progressFileName), write)
 }
 
 // OpenProgress opens the file of the last WriteProgress.
 func (s *Store) OpenProgress() (io.ReadCloser, error) {
-	return s.fs.Open(s.fs.PathJoin(s.directory, progressFileName))
+	return s.directory.fs.Open(s.directory.getPath(progressFileName))
+}
+
+// HasProgress reports whether that file exists.
+func (s *Store) HasProgress() bool {
+	_, err := s.directory.fs.Stat(s.directory.getPath(progressFileName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // RemoveProgress removes that file, if it exists.
 func (s *Store) RemoveProgress() error {
-	if err := s.fs.Remove(s.fs.PathJoin(s.directory, progressFileName)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.directory.fs.Remove(s.directory.getPath(progressFileName)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
-}
-
-// replaceFile leaves path durable with all of the output of write, or as it was.
-func replaceFile(fileSystem vfs.FS, path string, write func(io.Writer) error) error {
-	file, err := fileSystem.Create(path+stagedSuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, fileSystem.Remove(path+stagedSuffix))
-	}
-	if err := fileSystem.Rename(path+stagedSuffix, path); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(path))
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// A store's directory holds three append-only files, and a marker whose name carries the format version.
+// A store's directory holds three append-only files in segments, and a marker whose name carries the format version.
 const (
 	recordsFileName = "records" // One frame for each record.
 	offsetsFileName = "offsets" // The end offset of each frame (8 bytes, big-endian).
@@ -27,6 +27,7 @@ const (
 	markerFileName  = "intact.v1"
 	// progressFileName describes the records that an extension has added.
 	progressFileName = "progress"
+	layoutFileName   = "layout.v1"
 	stagedSuffix     = ".staged"
 
 	offsetSize = 8
@@ -40,8 +41,9 @@ var ErrCorrupt = errors.New("history store is incomplete or corrupt")
 // applies it, so a crash may leave any unsynced tail. Append, Clear, Rewind and ReplaceRecords belong to one
 // goroutine; the other methods may run concurrently with them.
 type Store struct {
-	fs        vfs.FS
-	directory string
+	directory *storeDirectory
+	// oldRecordCount is the last result of countRecordsBefore. The directory's compactionMutex guards it.
+	oldRecordCount uint64
 
 	mutex                    sync.Mutex
 	records, offsets, hashes appendFile
@@ -58,16 +60,13 @@ type Store struct {
 
 // OpenStore opens or creates the files in directory. The caller then calls Clear, Rewind or ReplaceRecords.
 func OpenStore(fileSystem vfs.FS, directory string) (*Store, error) {
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create history directory: %w", err)
+	opened, err := openDirectory(fileSystem, directory)
+	if err != nil {
+		return nil, fmt.Errorf("open history: %w", err)
 	}
-	s := &Store{fs: fileSystem, directory: directory}
-	for index, name := range []string{recordsFileName, offsetsFileName, hashesFileName} {
-		file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("open history file: %w", err), s.Close())
-		}
-		s.listFiles()[index].file = file
+	s := &Store{directory: opened}
+	for index, file := range s.listFiles() {
+		file.file = opened.files[index]
 	}
 	return s, nil
 }
@@ -81,9 +80,7 @@ func (s *Store) Close() (err error) {
 	}
 	s.failure = fs.ErrClosed
 	for _, file := range s.listFiles() {
-		if file.file != nil {
-			err = errors.Join(err, file.file.Close())
-		}
+		err = errors.Join(err, file.file.Close())
 	}
 	return err
 }
@@ -101,11 +98,11 @@ func (s *Store) Clear() error {
 }
 
 func (s *Store) createMarker() error {
-	marker, err := s.fs.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified)
+	marker, err := s.directory.fs.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create history marker: %w", err)
 	}
-	return errors.Join(marker.Sync(), marker.Close(), syncDirectory(s.fs, s.directory), syncDirectory(s.fs, s.fs.PathDir(s.directory)))
+	return errors.Join(marker.Sync(), marker.Close(), syncDirectory(s.directory.fs, s.directory.path), syncDirectory(s.directory.fs, s.directory.fs.PathDir(s.directory.path)))
 }
 
 // Append adds a record. It is durable after the next Sync.
@@ -159,7 +156,7 @@ func (s *Store) rewindLocked(expected *history.Tree) error {
 	if err := s.flushLocked(); err != nil {
 		return err
 	}
-	if _, err := s.fs.Stat(s.getMarkerPath()); err != nil {
+	if _, err := s.directory.fs.Stat(s.getMarkerPath()); err != nil {
 		return err
 	}
 	endOffset, err := s.findEndOffset(expected)
@@ -185,14 +182,15 @@ func (s *Store) findEndOffset(expected *history.Tree) (int64, error) {
 	if expected.GetRecordCount() == 0 {
 		return 0, nil
 	}
-	stored, treeErr := s.readTree(expected.GetRecordCount())
+	subtreeIndexes := listSubtreeIndexes(expected.GetRecordCount())
+	lastHashes, treeErr := s.readHashes(subtreeIndexes[len(subtreeIndexes)-1:])
 	startOffset, startErr := s.readStartOffset(expected.GetRecordCount() - 1)
 	endOffset, endErr := s.readStartOffset(expected.GetRecordCount())
 	length, lengthErr := history.ReadBytes(s.newRecordReader(startOffset), history.LengthSize)
 	if err := errors.Join(treeErr, startErr, endErr, lengthErr); err != nil {
 		return 0, err
 	}
-	if hashes := stored.GetSubtreeHashes(); !bytes.Equal(hashes[len(hashes)-1], expected.GetSubtreeHashes()[len(hashes)-1]) {
+	if !bytes.Equal(lastHashes[0][:], expected.GetSubtreeHashes()[len(subtreeIndexes)-1]) {
 		return 0, fmt.Errorf("the last of %d records are not the snapshot's", expected.GetRecordCount())
 	}
 	if frameSize := int64(binary.BigEndian.Uint32(length)) + history.FrameOverhead; frameSize != endOffset-startOffset {
@@ -262,7 +260,7 @@ func (s *Store) flushLocked() error {
 // markCorruptLocked fails the store, so that its node stops and fetches the history from a peer when it restarts.
 func (s *Store) markCorruptLocked(cause error) error {
 	if s.failure == nil {
-		s.failure = errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, cause), s.RemoveProgress(), s.fs.Remove(s.getMarkerPath()), syncDirectory(s.fs, s.directory))
+		s.failure = errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, cause), s.RemoveProgress(), s.directory.fs.Remove(s.getMarkerPath()), syncDirectory(s.directory.fs, s.directory.path))
 	}
 	return s.failure
 }
@@ -271,4 +269,4 @@ func (s *Store) listFiles() [3]*appendFile {
 	return [...]*appendFile{&s.records, &s.offsets, &s.hashes}
 }
 
-func (s *Store) getMarkerPath() string { return s.fs.PathJoin(s.directory, markerFileName) }
+func (s *Store) getMarkerPath() string { return s.directory.getPath(markerFileName) }

@@ -182,28 +182,28 @@ func (s *Store) readHashes(storedIndexes []int64) ([]tlog.Hash, error) {
 	return hashes, nil
 }
 
-// readTree returns the tree of the first recordCount records.
-func (s *Store) readTree(recordCount uint64) (history.Tree, error) {
-	var storedIndexes []int64
+// listSubtreeIndexes returns the stored indexes of the subtree hashes of the tree of recordCount records.
+func listSubtreeIndexes(recordCount uint64) (storedIndexes []int64) {
 	for level := bits.Len64(recordCount) - 1; level >= 0; level-- {
 		if recordCount>>level&1 == 1 {
 			storedIndexes = append(storedIndexes, tlog.StoredHashIndex(level, int64(recordCount>>level)-1))
 		}
 	}
-	hashes, err := s.readHashes(storedIndexes)
-	if err != nil {
-		return history.Tree{}, err
-	}
-	return history.NewTree(recordCount, history.EncodeHashes(hashes))
+	return storedIndexes
 }
 
 // WriteExport writes an export of the records that checkpoint covers. It may run concurrently with Append.
 func (s *Store) WriteExport(writer io.Writer, genesis *apiv1.Genesis, checkpoint *apiv1.LedgerCheckpoint) error {
-	if len(checkpoint.GetSignature()) == 0 {
+	return s.WriteExportPart(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint})
+}
+
+// WriteExportPart writes the export that header describes.
+func (s *Store) WriteExportPart(writer io.Writer, header *apiv1.ExportHeader) error {
+	if len(header.Checkpoint.GetSignature()) == 0 {
 		return errors.New("export needs a signed checkpoint, and no beacon round is revealed yet")
 	}
-	if err := history.WriteExportHeader(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint}); err != nil {
+	if err := history.WriteExportHeader(writer, header); err != nil {
 		return err
 	}
-	return s.WriteRecords(writer, 0, checkpoint.RecordCount)
+	return s.WriteRecords(writer, header.FirstRecordIndex, header.Checkpoint.RecordCount)
 }

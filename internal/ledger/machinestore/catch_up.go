@@ -18,8 +18,8 @@ import (
 const (
 	// replayBatchBytes of records share their signature checks, and one pairing.
 	replayBatchBytes = 1 << 20
-	// progressIntervalBytes bounds the records that a crash makes a node replay again: about 40 epochs at full scale.
-	progressIntervalBytes = 256 << 20
+	// segmentsPerProgress bounds the records that a crash makes a node replay again: about 36 epochs at full scale.
+	segmentsPerProgress = 4
 )
 
 // GetHead implements replica.StateMachine.
@@ -51,13 +51,16 @@ type catchUp struct {
 	startErr                error
 
 	// ledger is nil after a failure that may have left it ahead of store.
-	ledger       *machine.Machine
-	store        *historystore.Store
-	unsavedBytes int
+	ledger *machine.Machine
+	store  *historystore.Store
+	// unsavedBytes and uncompactedBytes count the records since the last saveProgress and the last compaction.
+	unsavedBytes, uncompactedBytes int64
 }
 
 // StartCatchUp implements replica.StateMachine.
-func (m *Machine) StartCatchUp() replica.CatchUp {
+func (m *Machine) StartCatchUp() replica.CatchUp { return m.startCatchUp() }
+
+func (m *Machine) startCatchUp() *catchUp {
 	ownStore, ownErr := m.store.NewExtension()
 	progressStore, progressErr := m.store.NewExtension()
 	return &catchUp{
@@ -144,9 +147,14 @@ func (c *catchUp) addRecords(records [][]byte) error {
 		if err := c.store.AppendHashed(record, hashes[index]); err != nil {
 			return err
 		}
-		c.unsavedBytes += len(record)
+		c.unsavedBytes, c.uncompactedBytes = c.unsavedBytes+int64(len(record)), c.uncompactedBytes+int64(len(record))
 	}
-	if c.unsavedBytes < progressIntervalBytes {
+	segmentBytes := c.config.Retention.GetSegmentBytes()
+	if c.uncompactedBytes >= segmentBytes {
+		c.uncompactedBytes = 0
+		c.config.compactReceived(c.store, c.ledger)
+	}
+	if c.unsavedBytes < segmentsPerProgress*segmentBytes {
 		return nil
 	}
 	return c.saveProgress()
@@ -162,19 +170,29 @@ func (c *catchUp) saveProgress() error {
 func (c *catchUp) ReadFullSnapshot(input io.Reader) error {
 	source := bufio.NewReaderSize(input, history.IOBufferSize)
 	claimed, err := machine.ReadSnapshot(c.config.Genesis, c.config.Curve, source)
-	var held history.Tree
-	for err == nil && held.GetRecordCount() < c.ledger.GetRecordCount() {
-		var record []byte
-		record, err = history.ReadFrame(source, held.GetRecordCount())
-		held.Append(record)
+	isHeld := false
+	if err == nil {
+		isHeld, err = c.skipHeldRecords(source)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
-	}
-	if held.GetRootHash() != c.ledger.GetRootHash() {
+	} else if !isHeld {
 		return c.Discard()
 	}
 	return c.ReadRecords(source, getHead(claimed))
+}
+
+// skipHeldRecords reads as many frames, from the first, as the ledger has records, and reports whether they are the same.
+func (c *catchUp) skipHeldRecords(source io.Reader) (bool, error) {
+	var skipped history.Tree
+	for skipped.GetRecordCount() < c.ledger.GetRecordCount() {
+		record, err := history.ReadFrame(source, skipped.GetRecordCount())
+		if err != nil {
+			return false, fmt.Errorf("record %d: %w", skipped.GetRecordCount(), err)
+		}
+		skipped.Append(record)
+	}
+	return skipped.GetRootHash() == c.ledger.GetRootHash(), nil
 }
 
 func (c *catchUp) Discard() error {

@@ -29,6 +29,8 @@ type Config struct {
 	// FS and Curve default to vfs.Default and BLS12-381.
 	FS    vfs.FS
 	Curve beacon.Curve
+	// Retention applies to a catch-up and a restore. The caller compacts the history of a running machine.
+	Retention historystore.Retention
 }
 
 func (c Config) getNetworkID() protocol.NetworkID { return genesis.GetNetworkID(c.Genesis) }
@@ -67,6 +69,9 @@ func Open(config Config) (*Machine, error) {
 	store, err := historystore.OpenStore(config.FS, config.Directory)
 	if err != nil {
 		return nil, err
+	}
+	if err := store.UseColdDirectory(config.Retention.ColdDirectory); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	return &Machine{config: config, machine: initial, store: store}, nil
 }
@@ -232,7 +237,8 @@ func (m *Machine) Restore(input io.Reader) error {
 		return err
 	}
 	if _, err = reader.Peek(1); err == nil || restored.GetRecordCount() == 0 {
-		err = m.store.ReplaceRecords(reader, restored.GetTree())
+		compact := func() { m.config.compactReceived(m.store, restored) }
+		err = m.store.ReplaceRecords(&compactingReader{source: reader, compact: compact, intervalBytes: m.config.Retention.GetSegmentBytes()}, restored.GetTree())
 	} else if errors.Is(err, io.EOF) {
 		if err = m.store.Rewind(restored.GetTree()); err != nil {
 			err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -28,6 +29,8 @@ type LineageOptions struct {
 	LostMemberIDs []protocol.ReplicaID
 	// NodeKey, unless zero, is that of the node which gets the lineage's only copy. It must belong to a voter.
 	NodeKey identity.PublicKey
+	// Retention is that node's, for the caller that opens the machine.
+	Retention historystore.Retention
 }
 
 // StartLineage replaces the machine's state, and writes the start of the lineage to the empty store. It returns the

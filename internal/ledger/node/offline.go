@@ -45,6 +45,10 @@ func InitializeHistory(initial *apiv1.Genesis, dataDirectory string) (StartedLin
 // RestoreBackup is InitializeHistory for the lineage of options. It draws options.ID, and raises options.Now to the
 // current time.
 func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options machinestore.LineageOptions) (started StartedLineage, _ error) {
+	retention, err := resolveRetention(options.Retention, vfs.Default, options.NodeKey)
+	if err != nil {
+		return started, err
+	}
 	options.ID, options.Now = rand.Uint64()|1, max(options.Now, protocol.NewTimestamp(time.Now()))
 	lock, err := lockDirectory(vfs.Default, dataDirectory)
 	if err != nil {
@@ -60,7 +64,7 @@ func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options machine
 			return started, fmt.Errorf("data directory %s holds %q, expected it to be empty", dataDirectory, name)
 		}
 	}
-	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, func(ledger *machinestore.Machine, log *replicastorage.Store) (err error) {
+	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, retention, func(ledger *machinestore.Machine, log *replicastorage.Store) (err error) {
 		started.VoterIDs, err = ledger.StartLineage(log, options)
 		return err
 	})
@@ -97,7 +101,7 @@ func SalvageDirectory(
 			return summary, err
 		}
 	}
-	return useStoppedNode(initial, copyDirectory, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
+	return useStoppedNode(initial, copyDirectory, Retention{}, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
 		if expected, holdsRecords, err := readSnapshotTree(initial, log, logger); err != nil {
 			logger.Warn("only the history's records can be salvaged, without later entries of the log", "cause", err)
 		} else if holdsRecords {
@@ -137,12 +141,15 @@ func checkDataDirectory(dataDirectory string) error {
 type offlineAction func(*machinestore.Machine, *replicastorage.Store) error
 
 // useStoppedNode runs action on the files of dataDirectory, which the caller has locked.
-func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offlineAction) (_ machinestore.HistorySummary, err error) {
-	ledger, err := machinestore.Open(machinestore.Config{Genesis: initial, Directory: vfs.Default.PathJoin(dataDirectory, historyDirectoryName)})
+func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, retention Retention, action offlineAction) (_ machinestore.HistorySummary, err error) {
+	ledger, err := machinestore.Open(machinestore.Config{Genesis: initial, Directory: vfs.Default.PathJoin(dataDirectory, historyDirectoryName), Retention: retention})
 	if err != nil {
 		return machinestore.HistorySummary{}, err
 	}
 	defer func() { err = errors.Join(err, ledger.Close()) }()
+	if err := ledger.GetHistory().CheckColdDirectory(); err != nil {
+		return machinestore.HistorySummary{}, err
+	}
 	log, err := replicastorage.Open(vfs.Default, vfs.Default.PathJoin(dataDirectory, replicaDirectoryName), genesis.GetNetworkID(initial))
 	if err != nil {
 		return machinestore.HistorySummary{}, err
@@ -168,7 +175,7 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		return 0, err
 	}
 	defer lock.Close()
-	_, err = useStoppedNode(initial, dataDirectory, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
+	_, err = useStoppedNode(initial, dataDirectory, Retention{}, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
 		expected, holdsRecords, err := readSnapshotTree(initial, log, logger)
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)

@@ -181,3 +181,22 @@ func TestTokenOfAnOlderReleaseContinuesAList(t *testing.T) {
 	ids, nextToken, totalCount := cutPage(selected, iterateIDs[uint32](selected.getFirstID(), 9))
 	require.Equal(t, []any{[]uint32{3, 4}, "5.9", uint32(9)}, []any{ids, nextToken, totalCount})
 }
+
+func TestLiveAndRemovedRecordsMergeIntoOneList(t *testing.T) {
+	liveIDs, removedIDs := []uint32{2, 3, 4, 5, 9, 12}, []uint32{1, 6, 7, 8, 10, 11, 13}
+	newRelay := func(id uint32) *apiv1.Relay { return &apiv1.Relay{Id: id} }
+	for size := uint32(1); size <= 14; size++ {
+		var listedIDs []uint32
+		for token := ""; listedIDs == nil || token != ""; {
+			selected, err := parseIDPage(&apiv1.Page{Size: size, Token: token})
+			require.NoError(t, err)
+			ids, nextToken, totalCount := cutPage(selected, seekID(selected.getFirstID(), liveIDs))
+			laterIDs := slices.Collect(seekID(selected.Cursor, removedIDs))
+			removed := recordPage[*apiv1.Relay]{records: getRecords(laterIDs[:min(len(laterIDs), selected.Size+1)], newRelay), totalCount: uint32(len(laterIDs))}
+			page := mergePages(selected, recordPage[*apiv1.Relay]{getRecords(ids, newRelay), nextToken, totalCount}, removed)
+			require.EqualValues(t, 13, page.totalCount)
+			listedIDs, token = append(listedIDs, getRecords(page.records, (*apiv1.Relay).GetId)...), page.nextToken
+		}
+		require.Equal(t, slices.Collect(iterateIDs[uint32](0, 13)), listedIDs)
+	}
+}

@@ -62,6 +62,8 @@ func parseIDPage(requested *apiv1.Page) (selected idPage, err error) {
 	return selected, err
 }
 
+func formatIDToken(nextID, totalCount uint32) string { return fmt.Sprintf("%d.%d", nextID, totalCount) }
+
 // getFirstID returns the lowest ID that cutPage needs. A token of an older release has no count.
 func (p idPage) getFirstID() uint64 {
 	if p.totalCount == 0 {
@@ -84,7 +86,7 @@ func cutPage[ID ~uint32](selected idPage, ids iter.Seq[ID]) (pageIDs []ID, nextT
 		}
 	}
 	if totalCount = cmp.Or(selected.totalCount, totalCount); nextID != 0 {
-		nextToken = fmt.Sprintf("%d.%d", nextID, totalCount)
+		nextToken = formatIDToken(uint32(nextID), totalCount)
 	}
 	return pageIDs, nextToken, totalCount
 }

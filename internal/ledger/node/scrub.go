@@ -97,7 +97,9 @@ func (r *scrubRunner) handleRepair(repair peerRepair) (isUsed bool, err error) {
 }
 
 func (r *scrubRunner) step() (delay time.Duration, err error) {
-	if time.Now().Before(r.nextPassTime) && !r.store.IsDamaged() {
+	// Without its cold directory the node would fetch the whole old history from its peers.
+	isColdDirectoryMissing := r.store.CheckColdDirectory() != nil
+	if isColdDirectoryMissing || time.Now().Before(r.nextPassTime) && !r.store.IsDamaged() {
 		return scrubStepInterval, nil
 	}
 	isComplete, err := r.scrubber.Step(scrubStepBytes)

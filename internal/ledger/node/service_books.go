@@ -83,6 +83,8 @@ func (s *service) readStatement(ctx context.Context, key identity.PublicKey, per
 		first, _, err := events.ListMovements(archive.Book{Key: key}, statement.Period, archive.Page{Size: 1})
 		if len(first) > 0 {
 			startMs = min(startMs, first[0].TimeMs)
+		} else if errors.Is(err, archive.ErrNotRetained) {
+			err = nil
 		}
 		statement.Period.StartMs = min(startMs, statement.Period.EndMs)
 		return statement, err
@@ -147,7 +149,7 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 		return nil, err
 	}
 	s.ledger.read(func(ledger *state.State) {
-		if ledger.GetRelay(protocol.RelayID(relay.Id)).GetForfeitedPay() != relay.ForfeitedPay {
+		if current := ledger.GetRelay(protocol.RelayID(relay.Id)); current != nil && current.ForfeitedPay != relay.ForfeitedPay {
 			err = newError(connect.CodeUnavailable, "relay %d forfeited pay during the query", relay.Id)
 		}
 	})
@@ -200,19 +202,19 @@ func (s *service) GetCaseLoss(ctx context.Context, request *apiv1.GetCaseRequest
 func (s *service) visitCharges(
 	ctx context.Context, request *apiv1.ListStatementLinesRequest, pageSize int, visit func(epoch uint64, charge *apiv1.StreamCharge),
 ) (nextToken string, err error) {
-	sponsor, err := queryState(ctx, s, func(ledger *state.State) (*apiv1.Sponsor, error) {
-		sponsorID := request.SponsorId
-		if request.StreamId != 0 {
-			stream := ledger.GetStream(protocol.StreamID(request.StreamId))
-			if stream == nil || sponsorID != 0 && sponsorID != stream.SponsorId {
-				return nil, newError(connect.CodeNotFound, "stream %d with sponsor_id filter %d", request.StreamId, sponsorID)
-			}
-			sponsorID = stream.SponsorId
-		} else if sponsorID == 0 {
-			return nil, newError(connect.CodeInvalidArgument, "sponsor_id and stream_id are both 0, expected at least one")
+	sponsorID := request.SponsorId
+	if request.StreamId != 0 {
+		stream, err := s.GetStream(ctx, &apiv1.GetStreamRequest{Id: request.StreamId})
+		if err != nil {
+			return "", err
 		}
-		return requireFound(ledger.GetSponsor(protocol.SponsorID(sponsorID)), "sponsor %d", sponsorID)
-	})
+		if sponsorID = stream.SponsorId; cmp.Or(request.SponsorId, sponsorID) != sponsorID {
+			return "", newError(connect.CodeNotFound, "stream %d with sponsor_id filter %d", request.StreamId, request.SponsorId)
+		}
+	} else if sponsorID == 0 {
+		return "", newError(connect.CodeInvalidArgument, "sponsor_id and stream_id are both 0, expected at least one")
+	}
+	sponsor, err := s.GetSponsor(ctx, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Id{Id: sponsorID}})
 	if err != nil {
 		return "", err
 	}
@@ -235,11 +237,13 @@ func (s *service) ListStatementLines(ctx context.Context, request *apiv1.ListSta
 	nextToken, err := s.visitCharges(ctx, request, 0, func(epoch uint64, charge *apiv1.StreamCharge) {
 		lines = append(lines, &apiv1.StatementLine{Epoch: epoch, Charge: charge.CloneVT()})
 	})
-	s.ledger.read(func(ledger *state.State) {
-		for _, line := range lines {
-			line.StreamName = ledger.GetStreamName(protocol.StreamID(line.Charge.StreamId))
-		}
-	})
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.getStreamNames(ctx, getRecords(lines, func(line *apiv1.StatementLine) uint32 { return line.Charge.StreamId }))
+	for index, line := range lines {
+		line.StreamName = names[index]
+	}
 	return &apiv1.ListStatementLinesResponse{Lines: lines, NextPageToken: nextToken}, err
 }
 
@@ -253,11 +257,8 @@ func (s *service) ListStatementColumns(ctx context.Context, request *apiv1.ListS
 		columns.DepositsAfter = append(columns.DepositsAfter, charge.DepositAfter)
 		columns.PaidRelayCounts = append(columns.PaidRelayCounts, uint32(len(charge.RelayIds)))
 	})
-	columns.StreamNames = make([]string, len(columns.StreamIds))
-	s.ledger.read(func(ledger *state.State) {
-		for index, id := range columns.StreamIds {
-			columns.StreamNames[index] = ledger.GetStreamName(protocol.StreamID(id))
-		}
-	})
+	if err == nil {
+		columns.StreamNames, err = s.getStreamNames(ctx, columns.StreamIds)
+	}
 	return columns, err
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
@@ -54,7 +55,7 @@ func (s *service) GetInclusionProof(ctx context.Context, request *apiv1.GetInclu
 	return s.ledger.GetHistory().ProveInclusion(request.RecordIndex, checkpoint)
 }
 
-func (s *service) Export(ctx context.Context, _ *apiv1.ExportRequest, stream *connect.ServerStream[apiv1.FileChunk]) error {
+func (s *service) Export(ctx context.Context, request *apiv1.ExportRequest, stream *connect.ServerStream[apiv1.FileChunk]) error {
 	if err := s.passBarrier(ctx); err != nil {
 		return err
 	}
@@ -62,9 +63,23 @@ func (s *service) Export(ctx context.Context, _ *apiv1.ExportRequest, stream *co
 	if err != nil {
 		return err
 	}
-	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error {
-		return s.ledger.GetHistory().WriteExport(writer, s.config.Genesis, checkpoint)
-	})
+	if err := s.checkExportPrefix(request, checkpoint); err != nil {
+		return err
+	}
+	header := &apiv1.ExportHeader{Genesis: s.config.Genesis, Checkpoint: checkpoint, FirstRecordIndex: request.FirstRecordIndex}
+	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error { return s.ledger.GetHistory().WriteExportPart(writer, header) })
+}
+
+func (s *service) checkExportPrefix(request *apiv1.ExportRequest, checkpoint *apiv1.LedgerCheckpoint) (err error) {
+	isPrefix := request.FirstRecordIndex == 0
+	if !isPrefix && request.FirstRecordIndex <= checkpoint.RecordCount {
+		isPrefix, err = s.ledger.HasPrefix(&replica.Head{RecordCount: request.FirstRecordIndex, RootHash: request.PrefixRootHash})
+	}
+	if err == nil && !isPrefix {
+		return newError(connect.CodeFailedPrecondition, "the ledger's %d records do not begin with the caller's %d, whose root is %.32x",
+			checkpoint.RecordCount, request.FirstRecordIndex, request.PrefixRootHash)
+	}
+	return err
 }
 
 func (s *service) Backup(ctx context.Context, _ *apiv1.BackupRequest, stream *connect.ServerStream[apiv1.FileChunk]) error {

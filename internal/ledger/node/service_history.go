@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -40,7 +41,19 @@ func queryArchive[Response any](ctx context.Context, s *service, query func(*arc
 		return nil, err
 	}
 	defer release()
-	return query(s.ledger.archive)
+	firstEpoch := s.ledger.archive.GetFirstRetainedEpoch()
+	response, err := query(s.ledger.archive)
+	if s.ledger.archive.GetFirstRetainedEpoch() != firstEpoch {
+		return nil, newError(connect.CodeUnavailable, "node %d deleted old parts of its index during the query", s.id)
+	}
+	return response, convertArchiveError(err)
+}
+
+func convertArchiveError(err error) error {
+	if errors.Is(err, archive.ErrNotRetained) {
+		return connect.NewError(connect.CodeOutOfRange, err)
+	}
+	return err
 }
 
 // listArchive is queryArchive for one page of a list.

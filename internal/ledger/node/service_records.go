@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state"
@@ -62,7 +63,7 @@ func (s *service) GetKeyEscrow(ctx context.Context, request *apiv1.GetKeyEscrowR
 }
 
 func (s *service) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) (*apiv1.Relay, error) {
-	return queryState(ctx, s, func(ledger *state.State) (*apiv1.Relay, error) {
+	live, err := queryState(ctx, s, func(ledger *state.State) (*apiv1.Relay, error) {
 		if selector, isNodeKey := request.Selector.(*apiv1.GetRelayRequest_NodeKey); isNodeKey {
 			key, err := parseKey("node_key", selector.NodeKey)
 			if err != nil {
@@ -72,10 +73,11 @@ func (s *service) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) 
 		}
 		return requireFound(ledger.GetRelay(protocol.RelayID(request.GetId())), "relay %d", request.GetId())
 	})
+	return recoverNotFound(ctx, s, live, err, func(events *archive.Archive) (*apiv1.Relay, error) { return findRemovedRelay(events, request) })
 }
 
 func (s *service) GetStream(ctx context.Context, request *apiv1.GetStreamRequest) (*apiv1.Stream, error) {
-	return queryState(ctx, s, func(ledger *state.State) (*apiv1.Stream, error) {
+	live, err := queryState(ctx, s, func(ledger *state.State) (*apiv1.Stream, error) {
 		id, err := resolveStream(ledger, request)
 		if err != nil {
 			return nil, err
@@ -86,6 +88,7 @@ func (s *service) GetStream(ctx context.Context, request *apiv1.GetStreamRequest
 		}
 		return requireFound(record, "stream %d", id)
 	})
+	return recoverNotFound(ctx, s, live, err, func(events *archive.Archive) (*apiv1.Stream, error) { return findRemovedStream(events, request) })
 }
 
 func (s *service) GetStreamRoute(ctx context.Context, request *apiv1.GetStreamRequest) (*apiv1.StreamRoute, error) {
@@ -108,8 +111,7 @@ func resolveStream(ledger *state.State, request *apiv1.GetStreamRequest) (protoc
 		switch {
 		case id == 0 || request.SponsorId != 0 && request.SponsorId != uint32(sponsorID):
 		case found != 0:
-			return 0, newError(connect.CodeInvalidArgument,
-				"streams %d and %d of different sponsors are both named %q; name the sponsor or use the ID", found, id, request.Name)
+			return 0, newAmbiguousNameError(uint32(found), uint32(id), request.Name)
 		default:
 			found = id
 		}
@@ -118,6 +120,10 @@ func resolveStream(ledger *state.State, request *apiv1.GetStreamRequest) (protoc
 		return 0, newError(connect.CodeNotFound, "stream named %.200q", request.Name)
 	}
 	return found, nil
+}
+
+func newAmbiguousNameError(firstID, secondID uint32, name string) error {
+	return newError(connect.CodeInvalidArgument, "streams %d and %d of different sponsors are both named %q; name the sponsor or use the ID", firstID, secondID, name)
 }
 
 func (s *service) GetAuditTarget(ctx context.Context, request *apiv1.GetAuditTargetRequest) (*apiv1.AuditTarget, error) {

@@ -36,15 +36,15 @@ func (s *service) Search(ctx context.Context, request *apiv1.SearchRequest) (*ap
 	response, err := scanState(ctx, s, func(ledger *state.State) (*apiv1.SearchResponse, error) {
 		relayIDs := findMatches(query, ledger.GetRelayCount(), func(id protocol.RelayID) bool {
 			relay := ledger.GetRelay(id)
-			return query.matchesText(relay.Address) || query.matchesKey(relay.NodeKey) || query.matchesKey(relay.OwnerKey)
+			return relay != nil && (uint64(id) == query.id || query.matchesText(relay.Address) || query.matchesKey(relay.NodeKey) || query.matchesKey(relay.OwnerKey))
 		})
 		streamIDs := findMatches(query, ledger.GetStreamCount(), func(id protocol.StreamID) bool {
-			settings := ledger.ObserveStream(id).Record.Settings
-			return query.matchesText(settings.Name) || query.matchesKey(settings.PublisherKey)
+			settings := ledger.ObserveStream(id).Record.GetSettings()
+			return settings != nil && (uint64(id) == query.id || query.matchesText(settings.Name) || query.matchesKey(settings.PublisherKey))
 		})
 		sponsorIDs := findMatches(query, ledger.GetSponsorCount(), func(id protocol.SponsorID) bool {
 			sponsor := ledger.GetSponsor(id)
-			return query.matchesText(sponsor.Name) || query.matchesKey(sponsor.Key) || query.matchesKey(sponsor.Services.GetServiceKey())
+			return uint64(id) == query.id || query.matchesText(sponsor.Name) || query.matchesKey(sponsor.Key) || query.matchesKey(sponsor.Services.GetServiceKey())
 		})
 		return &apiv1.SearchResponse{
 			Relays:   getRecords(relayIDs, ledger.GetRelay),
@@ -87,7 +87,7 @@ func (q searchQuery) matchesKey(key []byte) bool {
 // findMatches returns the record with the queried ID first, then the other matches by ascending ID.
 func findMatches[ID ~uint32](query searchQuery, count int, matches func(ID) bool) []ID {
 	var ids []ID
-	if query.id >= 1 && query.id <= uint64(count) {
+	if query.id >= 1 && query.id <= uint64(count) && matches(ID(query.id)) {
 		ids = append(ids, ID(query.id))
 	}
 	for id := range iterateIDs[ID](0, count) {

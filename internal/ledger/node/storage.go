@@ -39,7 +39,7 @@ func openStorage(config *Config) (_ *storage, err error) {
 		return nil, err
 	}
 	opened.machine, err = machinestore.Open(machinestore.Config{
-		Genesis: config.Genesis, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, historyDirectoryName),
+		Genesis: config.Genesis, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, historyDirectoryName), Retention: config.Retention,
 	})
 	if err != nil {
 		return nil, err
@@ -51,6 +51,8 @@ func openStorage(config *Config) (_ *storage, err error) {
 		Network:   genesis.GetNetworkID(config.Genesis),
 		History:   opened.machine.GetHistory(),
 		Logger:    config.Logger,
+
+		RetainedEpochCount: config.countRetainedEpochs(),
 	})
 	return opened, err
 }

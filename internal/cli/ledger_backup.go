@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/cli/output"
+	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+)
+
+type retentionFlags struct {
+	Retention     time.Duration `env:"STREAMJURY_RETENTION" placeholder:"DURATION" help:"Age, such as 720h, after which the history moves to --cold-directory and its index is deleted. The default keeps everything in the data directory."`
+	ColdDirectory string        `type:"path" env:"STREAMJURY_COLD_DIRECTORY" placeholder:"DIRECTORY" help:"Directory on another volume for the old history. Create a subdirectory in it that is named by the node's public key."`
+}
+
+func (f retentionFlags) getRetention() node.Retention {
+	return node.Retention{ColdDirectory: f.ColdDirectory, Period: f.Retention}
+}
+
+type ledgerBackupCommand struct {
+	adminKeyFlag
+	nodeKeyFlag
+	Out       string `required:"" xor:"destination" placeholder:"FILE" help:"File to create."`
+	Directory string `required:"" xor:"destination" type:"path" placeholder:"DIRECTORY" help:"Incremental backup to create or update, in place of --out. Only new records are downloaded, and each is checked."`
+}
+
+func (c *ledgerBackupCommand) Run(s *session) error {
+	load := c.loadAdminKey
+	if c.AdminKey == "" && c.NodeKey != "" {
+		load = c.loadNodeKey
+	}
+	key, err := load()
+	if err != nil {
+		return err
+	}
+	if c.Directory != "" {
+		return c.updateDirectory(s, key)
+	}
+	if _, err := s.connectAs(key); err != nil {
+		return err
+	}
+	return s.downloadFile(c.Out, (*client.Client).Backup)
+}
+
+func (c *ledgerBackupCommand) updateDirectory(s *session, key identity.PrivateKey) error {
+	ledger, err := s.connectAs(key)
+	if err != nil {
+		return err
+	}
+	var byteCount int64
+	summary, err := node.UpdateBackupDirectory(ledger.Genesis(), c.Directory, func(request *apiv1.ExportRequest, writer io.Writer) (err error) {
+		byteCount, err = s.download(writer, func(ledger *client.Client, ctx context.Context, writer io.Writer) error {
+			return ledger.ExportPart(ctx, request, writer)
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.printRecord(describeHistory(output.NewRecord("directory", c.Directory).Add("byte_count", byteCount), summary))
+}
+
+// openBackup opens a backup file or the directory of an incremental backup.
+func openBackup(initial *apiv1.Genesis, path string) (io.ReadSeekCloser, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return node.OpenBackupDirectory(initial, path)
+	}
+	return os.Open(path)
+}

@@ -1,0 +1,131 @@
+package historystore
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// layout is the content of the layout file, which a store has once it uses segments.
+type layout struct {
+	SegmentBytes  int64  `json:"segment_bytes"`
+	ColdDirectory string `json:"cold_directory,omitempty"`
+}
+
+// storeDirectory is what a store shares with its extensions.
+type storeDirectory struct {
+	fs     vfs.FS
+	path   string
+	layout atomic.Pointer[layout]
+	// files are the records, the offsets and the hashes.
+	files []*segmentedFile
+	// compactionMutex serializes the changes of the layout and the moves of segments.
+	compactionMutex sync.Mutex
+}
+
+func openDirectory(fileSystem vfs.FS, path string) (*storeDirectory, error) {
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	d, stored := &storeDirectory{fs: fileSystem, path: path}, new(layout)
+	err := d.readFile(d.getPath(layoutFileName), func(file *io.SectionReader) error {
+		if err := json.NewDecoder(file).Decode(stored); err != nil {
+			return err
+		}
+		return checkSegmentBytes(stored.SegmentBytes)
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d.layout.Store(stored)
+	fileNames, err := fileSystem.List(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{recordsFileName, offsetsFileName, hashesFileName} {
+		file, err := openSegmentedFile(d, name, fileNames)
+		if err != nil {
+			for _, opened := range d.files {
+				err = errors.Join(err, opened.Close())
+			}
+			return nil, err
+		}
+		d.files = append(d.files, file)
+	}
+	return d, nil
+}
+
+func checkSegmentBytes(segmentBytes int64) error {
+	if segmentBytes < DiskBlockBytes || segmentBytes > 1<<30 || segmentBytes&(segmentBytes-1) != 0 {
+		return fmt.Errorf("segment_bytes is %d, expected a power of two from %d to 2^30", segmentBytes, DiskBlockBytes)
+	}
+	return nil
+}
+
+func (d *storeDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d *storeDirectory) getLayout() layout { return *d.layout.Load() }
+
+// setLayoutLocked keeps the segment size of an earlier layout.
+func (d *storeDirectory) setLayoutLocked(next layout) error {
+	previous := d.getLayout()
+	if previous.SegmentBytes != 0 {
+		next.SegmentBytes = previous.SegmentBytes
+	}
+	if err := checkSegmentBytes(next.SegmentBytes); err != nil || next == previous {
+		return err
+	}
+	if err := replaceFile(d.fs, d.getPath(layoutFileName), func(writer io.Writer) error { return json.NewEncoder(writer).Encode(next) }); err != nil {
+		return err
+	}
+	for _, file := range d.files {
+		if previous.SegmentBytes == 0 {
+			if err := file.setSegmentBytes(next.SegmentBytes); err != nil {
+				return err
+			}
+		}
+	}
+	d.layout.Store(&next)
+	return nil
+}
+
+func (d *storeDirectory) readFile(path string, read func(*io.SectionReader) error) error {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		err = read(io.NewSectionReader(file, 0, info.Size()))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// replaceFile leaves path durable with all of the output of write, or as it was.
+func replaceFile(fileSystem vfs.FS, path string, write func(io.Writer) error) error {
+	if err := writeFile(fileSystem, path+stagedSuffix, write); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+stagedSuffix, path); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
