@@ -64,6 +64,8 @@ is the design on paper that preceded the code.
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [dead-host-limit](dead-host-limit.md) | Restarts beside a dead host wait for it, because no rule can do better |
 | | [catch-up](catch-up.md) | A lagging node replays the missing records, and installs no peer's state |
+| | [history-age](history-age.md) | Compressed segments that move to a cold directory, and incremental backups |
+| | [small-proofs](small-proofs.md) | A key chain of deals, a root of payments, and signed states outside consensus |
 | | [large-sponsors](large-sponsors.md) | Cursors in lists, and watch updates that resume and repeat nothing |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |

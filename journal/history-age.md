@@ -1,10 +1,8 @@
-# The history's age: segments, retention, catch-up and incremental backups
+# The history's age: segments, retention and incremental backups
 
 ## Problem
 
-At full scale a node's disk grew by 707 GB a year: 390 GB of records, 39 GB of offsets and hashes, and 278 GB of the archive's index. A node that
-lagged by an hour received the whole history and staged a second copy, so it exited at every start on a disk that was 75% full. A transfer that
-outlasted six snapshot intervals was obsolete on arrival, and repeated for ever. Every backup was a full one.
+At full scale a node's disk grew by 707 GB a year: 390 GB of records, 39 GB of offsets and hashes, and 278 GB of the archive's index. Every backup was a full one.
 
 ## Model
 
@@ -19,19 +17,14 @@ outlasted six snapshot intervals was obsolete on arrival, and repeated for ever.
    An older release's one long file is converted from its end and truncated, so the conversion needs one segment of free space.
 4. **Retention** is `cold_directory` with `retention`, both unset by default. A segment whose records are older than the retention, by ledger time, is
    copied there, synced, read back and compared with its hash; only then is the local file deleted. The hash segments that hold the subtree roots at the
-   cutoff stay, so proofs and history marks of recent records never read the cold directory. The node never creates that directory: while it is missing,
-   as with an unmounted volume, nothing moves, the scrubber pauses, reads of old records fail and an alert fires. Each node has its own, which keeps the fault bound.
-5. **The archive** deletes its index before the same cutoff, except each book's last totals. Event numbers and statement totals are unchanged, because a
-   rebuild still starts at record 0. A query that names an earlier epoch, time or event is refused with the first retained one. One without a start begins there.
-6. **Catch-up.** The receiver states the longest prefix that it has synced. The sender checks its root, streams the records after it until it has reached its
-   own end, and only then captures the state. The receiver writes them beyond its applied length, where they change nothing until the snapshot is installed, and
-   records its progress after each sync, so any later leader continues from there. It accepts the snapshot only if its root is that of the received records.
-   A peer of an older release gets, and sends, the former full snapshot.
-7. **An incremental backup** is a directory that catches up in the same way: `backup --directory`. It refuses a ledger whose history does not extend its own.
-   `ledger restore` takes it like a backup file.
-8. **State checkpoints** are outside consensus. At the first record of every sixth epoch each node saves its state, and signs the hash, the record count and
-   the root with its node key. `export --since EPOCH` holds that state, a majority's signatures, the key chain that shows who the members were, and the later
-   records. `verify --from` checks those and replays. Nodes keep the states for the retention, or 30 days without one.
+   cutoff stay, so proofs and history marks of recent records never read the cold directory. A node uses a subdirectory named by its key, and never creates it.
+   While that is missing, nothing moves, the scrubber pauses, reads of old records fail and an alert fires. No cold file is ever deleted.
+5. **The archive** deletes events, earnings, charges and movements before the same cutoff, except each book's last totals. It keeps where each settlement, membership
+   and case is, and the records that have left the live state. Event numbers and totals are the same on all nodes, because a rebuild still starts at record 0.
+   A query that reaches before the cutoff is refused, also one without a start: a partial sum would look like a whole one.
+6. **A [catch-up](catch-up.md), a restore and a rebuild** compress, move and delete as they go, so they need no more disk than their result.
+7. **An incremental backup** is a history that for ever catches up, from exports that omit its prefix. So it holds no state on a node's word, an interrupted run
+   keeps its records, and it refuses a ledger whose history does not extend its own.
 
 ## Options
 
@@ -41,4 +34,25 @@ outlasted six snapshot intervals was obsolete on arrival, and repeated for ever.
 | Store only the inputs: 1.8 MB an epoch instead of about 3 | Reading a record then needs a replay |
 | Segments of 65,536 records with recomputed hashes | About 20% smaller, but needs a second scrubber, repair and salvage |
 | Punch holes in the three files | Linux only, and every copy expands them |
-| The state's hash in the signed round | Snapshot bytes become consensus-critical for ever, and every verifier pays for encoding them |
+
+## Measurements
+
+The verifier's workload at full scale, 72 epochs, with segments of 4 MiB so that the unfilled ones matter little.
+
+| Retention | History | Archive | Cold directory |
+|---|---|---|---|
+| Before | 592 MB | 386 MB | |
+| None | 353 MB | 386 MB | |
+| 48 epochs | 248 MB | 294 MB | 105 MB |
+| 24 epochs | 134 MB | 176 MB | 219 MB |
+
+A retained epoch costs 4.8 MB of history and 4.9 MB of archive. Thirty days are therefore 43 GB with the archive's deletion interval (computed), and the cold
+directory grows by 250 GB a year. What the archive keeps for ever was too small to separate from Pebble's obsolete files in this run: about 60 bytes for a case and
+300 for a removed record (computed), or 2 GB a year at 2% churn an epoch.
+
+**Wrong guesses.** The plan expected 3 MB of compressed records an epoch; signatures and random amounts leave 4.1. It also had a catch-up copy the peer's state, and the node check only that
+its cold directory exists. An independent review found that the first trusts one member, that an unmounted volume's mount point does exist, and that a wiped node would have needed the whole
+history's space before its first compaction.
+
+**Not done.** The read-back of a cold file may come from the page cache; the scrubber reads it again in each pass. An older release's file is converted only once its last
+segment is full. Salvage copies the local files and writes a whole backup file, so it needs the space of the plain history.

@@ -1,8 +1,14 @@
 package verifier
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 func (r *replay) listCaveats() (caveats []string) {
+	if start := r.report.StartTime; !start.IsZero() {
+		caveats = append(caveats, fmt.Sprintf("The state of %s is the word of a majority of the members; nothing before it was checked.", start.UTC().Format(time.RFC3339)))
+	}
 	if !r.keyChain.isTrusted {
 		subject := "this history"
 		if known := r.options.KnownCheckpoint; known != nil {

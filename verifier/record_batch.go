@@ -33,9 +33,9 @@ type recordBatch struct {
 }
 
 // readBatches sends the export's batches in order, and closes batches after the last one or the first error.
-func readBatches(ctx context.Context, reader *bufio.Reader, network protocol.NetworkID, recordCount uint64, batches chan<- *recordBatch) {
+func readBatches(ctx context.Context, reader *bufio.Reader, network protocol.NetworkID, firstIndex, recordCount uint64, batches chan<- *recordBatch) {
 	defer close(batches)
-	for index := uint64(0); index < recordCount; {
+	for index := firstIndex; index < recordCount; {
 		batch := readBatch(reader, index, recordCount)
 		index += uint64(len(batch.records))
 		isLast := batch.err != nil

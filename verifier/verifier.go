@@ -18,7 +18,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/history"
-	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -39,6 +38,9 @@ type Options struct {
 	// KnownCheckpoint, unless nil, is one that the caller trusts, such as LastCheckpoint of an earlier Report. An export
 	// that does not contain it is a fork or a rollback. Only RecordCount and RootHash are compared.
 	KnownCheckpoint *Checkpoint
+	// From, unless zero, admits an export that starts at or before that time, with a state that a majority of the members has
+	// attested. The records before that state are not checked, and the Report counts none of them.
+	From time.Time
 	// Concurrency bounds the goroutines that check signatures. The default is runtime.GOMAXPROCS.
 	Concurrency int
 	// OnProgress is called after every few hundred records.
@@ -72,6 +74,8 @@ type Report struct {
 	// BeaconPublicKey signed LastCheckpoint, and is hexadecimal. A change of ledger members replaces it.
 	BeaconPublicKey string     `json:"beacon_public_key"`
 	LastCheckpoint  Checkpoint `json:"last_checkpoint"`
+	// StartTime is that of the attested state at which the export starts, and zero for a whole one.
+	StartTime time.Time `json:"start_time,omitzero"`
 	// Lineages lists where the history was started and each restore from a backup, oldest first.
 	Lineages []Lineage `json:"lineages,omitempty"`
 	// KeyHolderIDs are the ledger members of which a majority signed LastCheckpoint.
@@ -151,9 +155,9 @@ func Verify(ctx context.Context, export io.Reader, options Options) (*Report, er
 	if header.Checkpoint.RecordCount == 0 {
 		return nil, fmt.Errorf("%w: checkpoint record_count is 0", ErrInvalidHeader)
 	}
-	ledger, err := machine.New(header.Genesis, nil)
+	ledger, err := loadStart(header, reader, options.From)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidHeader, err)
+		return nil, err
 	}
 	network := ledger.GetState().GetNetworkID()
 	if options.GenesisHash != (Hash{}) && options.GenesisHash != network {
@@ -163,8 +167,11 @@ func Verify(ctx context.Context, export io.Reader, options Options) (*Report, er
 	readContext, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	batches := make(chan *recordBatch, 2*options.Concurrency)
-	go readBatches(readContext, reader, network, header.Checkpoint.RecordCount, batches)
+	go readBatches(readContext, reader, network, header.FirstRecordIndex, header.Checkpoint.RecordCount, batches)
 	replay := newReplay(ledger, header.Checkpoint, options)
+	if header.FirstRecordIndex > 0 {
+		replay.startAtSignedState()
+	}
 	recordError := replay.run(ctx, batches)
 	stopReading()
 	for range batches { // The caller owns export again only when the reader has returned.

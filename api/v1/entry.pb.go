@@ -848,7 +848,9 @@ type LedgerCheckpoint struct {
 	// Threshold signature; empty until the round is revealed.
 	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The beacon key that was active at the seal, and that signs. It is not part of the signed message.
-	PublicKey     []byte `protobuf:"bytes,6,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	PublicKey []byte `protobuf:"bytes,6,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Under rules 4, the Merkle root of the payments that the seal settled, if there are any.
+	PaymentsRoot  []byte `protobuf:"bytes,110,opt,name=payments_root,json=paymentsRoot,proto3" json:"payments_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *LedgerCheckpoint) GetSignature() []byte {
 func (x *LedgerCheckpoint) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *LedgerCheckpoint) GetPaymentsRoot() []byte {
+	if x != nil {
+		return x.PaymentsRoot
 	}
 	return nil
 }
@@ -1107,11 +1116,13 @@ func (x *InclusionProof) GetCheckpoint() *LedgerCheckpoint {
 
 // ExportHeader starts an export. checkpoint.record_count records follow it.
 type ExportHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Genesis       *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	Checkpoint    *LedgerCheckpoint      `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Genesis    *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Checkpoint *LedgerCheckpoint      `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The index of the first record that follows.
+	FirstRecordIndex uint64 `protobuf:"varint,110,opt,name=first_record_index,json=firstRecordIndex,proto3" json:"first_record_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExportHeader) Reset() {
@@ -1156,6 +1167,13 @@ func (x *ExportHeader) GetCheckpoint() *LedgerCheckpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *ExportHeader) GetFirstRecordIndex() uint64 {
+	if x != nil {
+		return x.FirstRecordIndex
+	}
+	return 0
 }
 
 // MachineSnapshot starts a snapshot. The records of the ledger state follow it.
@@ -1572,7 +1590,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"ReportDate\x12\x1e\n" +
 	"\vmin_time_ms\x18\x01 \x01(\x03R\tminTimeMs\x12\x1e\n" +
 	"\vmax_time_ms\x18\x02 \x01(\x03R\tmaxTimeMs\x12!\n" +
-	"\fsealed_round\x18\x03 \x01(\x04R\vsealedRound\"\xbe\x01\n" +
+	"\fsealed_round\x18\x03 \x01(\x04R\vsealedRound\"\xe3\x01\n" +
 	"\x10LedgerCheckpoint\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -1580,7 +1598,8 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\troot_hash\x18\x04 \x01(\fR\brootHash\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x06 \x01(\fR\tpublicKey\"?\n" +
+	"public_key\x18\x06 \x01(\fR\tpublicKey\x12#\n" +
+	"\rpayments_root\x18n \x01(\fR\fpaymentsRoot\"?\n" +
 	"\rHistoryRecord\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\"q\n" +
@@ -1593,12 +1612,13 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x06hashes\x18\x03 \x03(\fR\x06hashes\x12?\n" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\n" +
-	"checkpoint\"\x81\x01\n" +
+	"checkpoint\"\xaf\x01\n" +
 	"\fExportHeader\x120\n" +
 	"\agenesis\x18\x01 \x01(\v2\x16.streamjury.v1.GenesisR\agenesis\x12?\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\n" +
-	"checkpoint\"\xab\x03\n" +
+	"checkpoint\x12,\n" +
+	"\x12first_record_index\x18n \x01(\x04R\x10firstRecordIndex\"\xab\x03\n" +
 	"\x0fMachineSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -364,6 +364,11 @@ func (m *LedgerCheckpoint) CloneVT() *LedgerCheckpoint {
 		copy(tmpBytes, rhs)
 		r.PublicKey = tmpBytes
 	}
+	if rhs := m.PaymentsRoot; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PaymentsRoot = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -464,6 +469,7 @@ func (m *ExportHeader) CloneVT() *ExportHeader {
 	r := new(ExportHeader)
 	r.Genesis = m.Genesis.CloneVT()
 	r.Checkpoint = m.Checkpoint.CloneVT()
+	r.FirstRecordIndex = m.FirstRecordIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1133,6 +1139,9 @@ func (this *LedgerCheckpoint) EqualVT(that *LedgerCheckpoint) bool {
 	if string(this.PublicKey) != string(that.PublicKey) {
 		return false
 	}
+	if string(this.PaymentsRoot) != string(that.PaymentsRoot) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1245,6 +1254,9 @@ func (this *ExportHeader) EqualVT(that *ExportHeader) bool {
 		return false
 	}
 	if !this.Checkpoint.EqualVT(that.Checkpoint) {
+		return false
+	}
+	if this.FirstRecordIndex != that.FirstRecordIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2211,6 +2223,15 @@ func (m *LedgerCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PaymentsRoot) > 0 {
+		i -= len(m.PaymentsRoot)
+		copy(dAtA[i:], m.PaymentsRoot)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PaymentsRoot)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.PublicKey) > 0 {
 		i -= len(m.PublicKey)
 		copy(dAtA[i:], m.PublicKey)
@@ -2445,6 +2466,13 @@ func (m *ExportHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstRecordIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRecordIndex))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Checkpoint != nil {
 		size, err := m.Checkpoint.MarshalToSizedBufferVT(dAtA[:i])
@@ -3134,6 +3162,10 @@ func (m *LedgerCheckpoint) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PaymentsRoot)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3216,6 +3248,9 @@ func (m *ExportHeader) SizeVT() (n int) {
 	if m.Checkpoint != nil {
 		l = m.Checkpoint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstRecordIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstRecordIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5247,6 +5282,40 @@ func (m *LedgerCheckpoint) UnmarshalVT(dAtA []byte) error {
 				m.PublicKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaymentsRoot", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PaymentsRoot = append(m.PaymentsRoot[:0], dAtA[iNdEx:postIndex]...)
+			if m.PaymentsRoot == nil {
+				m.PaymentsRoot = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5782,6 +5851,25 @@ func (m *ExportHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRecordIndex", wireType)
+			}
+			m.FirstRecordIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRecordIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3503,9 +3503,15 @@ func (*BackupRequest) Descriptor() ([]byte, []int) {
 }
 
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of records to leave out, because the caller has them. The export's header repeats it.
+	FirstRecordIndex uint64 `protobuf:"varint,110,opt,name=first_record_index,json=firstRecordIndex,proto3" json:"first_record_index,omitempty"`
+	// The root of those records. A ledger with another one answers failed_precondition.
+	PrefixRootHash []byte `protobuf:"bytes,111,opt,name=prefix_root_hash,json=prefixRootHash,proto3" json:"prefix_root_hash,omitempty"`
+	// In place of those fields: a majority's answers to GetStateAttestation. The export starts with that SignedState.
+	StateAttestations []*Attestation `protobuf:"bytes,112,rep,name=state_attestations,json=stateAttestations,proto3" json:"state_attestations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -3536,6 +3542,27 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ExportRequest) GetFirstRecordIndex() uint64 {
+	if x != nil {
+		return x.FirstRecordIndex
+	}
+	return 0
+}
+
+func (x *ExportRequest) GetPrefixRootHash() []byte {
+	if x != nil {
+		return x.PrefixRootHash
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetStateAttestations() []*Attestation {
+	if x != nil {
+		return x.StateAttestations
+	}
+	return nil
 }
 
 // FileChunk is the next part of a file.
@@ -4276,7 +4303,7 @@ var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
+	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x19streamjury/v1/proof.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
 	"\rSubmitRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\"\\\n" +
 	"\x0eSubmitResponse\x12J\n" +
@@ -4541,8 +4568,11 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x14GetCheckpointRequest\"=\n" +
 	"\x18GetInclusionProofRequest\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"\x0f\n" +
-	"\rBackupRequest\"\x0f\n" +
-	"\rExportRequest\"\x1f\n" +
+	"\rBackupRequest\"\xb2\x01\n" +
+	"\rExportRequest\x12,\n" +
+	"\x12first_record_index\x18n \x01(\x04R\x10firstRecordIndex\x12(\n" +
+	"\x10prefix_root_hash\x18o \x01(\fR\x0eprefixRootHash\x12I\n" +
+	"\x12state_attestations\x18p \x03(\v2\x1a.streamjury.v1.AttestationR\x11stateAttestations\"\x1f\n" +
 	"\tFileChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xc9\x01\n" +
 	"\vWatchFilter\x12&\n" +
@@ -4615,7 +4645,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\xe1\x17\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\x81\x19\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4654,7 +4684,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\rListMovements\x12#.streamjury.v1.ListMovementsRequest\x1a$.streamjury.v1.ListMovementsResponse\x12c\n" +
 	"\x10ListRelayQuality\x12&.streamjury.v1.ListRelayQualityRequest\x1a'.streamjury.v1.ListRelayQualityResponse\x12U\n" +
 	"\rGetCheckpoint\x12#.streamjury.v1.GetCheckpointRequest\x1a\x1f.streamjury.v1.LedgerCheckpoint\x12[\n" +
-	"\x11GetInclusionProof\x12'.streamjury.v1.GetInclusionProofRequest\x1a\x1d.streamjury.v1.InclusionProof\x12B\n" +
+	"\x11GetInclusionProof\x12'.streamjury.v1.GetInclusionProofRequest\x1a\x1d.streamjury.v1.InclusionProof\x12@\n" +
+	"\bGetProof\x12\x1e.streamjury.v1.GetProofRequest\x1a\x14.streamjury.v1.Proof\x12\\\n" +
+	"\x13GetStateAttestation\x12).streamjury.v1.GetStateAttestationRequest\x1a\x1a.streamjury.v1.Attestation\x12B\n" +
 	"\x06Backup\x12\x1c.streamjury.v1.BackupRequest\x1a\x18.streamjury.v1.FileChunk0\x01\x12B\n" +
 	"\x06Export\x12\x1c.streamjury.v1.ExportRequest\x1a\x18.streamjury.v1.FileChunk0\x01\x12B\n" +
 	"\x05Watch\x12\x1b.streamjury.v1.WatchRequest\x1a\x1a.streamjury.v1.WatchUpdate0\x01\x12V\n" +
@@ -4762,21 +4794,25 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*DatedMovement)(nil),              // 83: streamjury.v1.DatedMovement
 	(QualityAssessment)(0),             // 84: streamjury.v1.QualityAssessment
 	(*RelayQuality)(nil),               // 85: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 86: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 87: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 88: streamjury.v1.GetRunLogsRequest
-	(*Genesis)(nil),                    // 89: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 90: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 91: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 92: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 93: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 94: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 95: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 96: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 97: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 98: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 99: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 100: streamjury.v1.InclusionProof
+	(*Attestation)(nil),                // 86: streamjury.v1.Attestation
+	(*StreamRoute)(nil),                // 87: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 88: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 89: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 90: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 91: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 92: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 93: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 94: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 95: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 96: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 97: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 98: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 99: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 100: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 101: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 102: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 103: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 104: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
@@ -4832,95 +4868,100 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	34,  // 50: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
 	84,  // 51: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
 	85,  // 52: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	55,  // 53: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	57,  // 54: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	66,  // 55: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	69,  // 56: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	73,  // 57: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	71,  // 58: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	86,  // 59: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	78,  // 60: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	59,  // 61: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	87,  // 62: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,   // 63: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 64: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 65: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 66: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 67: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 68: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 69: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 70: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 71: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 72: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 73: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 74: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 75: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 76: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	88,  // 77: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 78: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 79: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 80: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 81: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	28,  // 82: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	30,  // 83: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	32,  // 84: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	33,  // 85: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	35,  // 86: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	38,  // 87: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	41,  // 88: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	41,  // 89: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 90: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	46,  // 91: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	48,  // 92: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	50,  // 93: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	51,  // 94: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	52,  // 95: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	53,  // 96: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	56,  // 97: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	60,  // 98: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	62,  // 99: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 100: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 101: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	89,  // 102: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 103: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	90,  // 104: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 105: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	91,  // 106: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	71,  // 107: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	92,  // 108: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 109: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	73,  // 110: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 111: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	75,  // 112: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	86,  // 113: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	93,  // 114: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 115: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	94,  // 116: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	78,  // 117: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	95,  // 118: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	29,  // 119: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	31,  // 120: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	96,  // 121: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	97,  // 122: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	37,  // 123: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	40,  // 124: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	43,  // 125: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	44,  // 126: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	98,  // 127: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	47,  // 128: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	49,  // 129: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	99,  // 130: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	100, // 131: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	54,  // 132: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	54,  // 133: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	58,  // 134: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	61,  // 135: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	63,  // 136: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	100, // [100:137] is the sub-list for method output_type
-	63,  // [63:100] is the sub-list for method input_type
-	63,  // [63:63] is the sub-list for extension type_name
-	63,  // [63:63] is the sub-list for extension extendee
-	0,   // [0:63] is the sub-list for field type_name
+	86,  // 53: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	55,  // 54: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	57,  // 55: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	66,  // 56: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	69,  // 57: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	73,  // 58: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	71,  // 59: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	87,  // 60: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	78,  // 61: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	59,  // 62: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	88,  // 63: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 64: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 65: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 66: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 67: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 68: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 69: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 70: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 71: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 72: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 73: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 74: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 75: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 76: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 77: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	89,  // 78: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 79: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 80: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 81: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 82: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	28,  // 83: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	30,  // 84: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	32,  // 85: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	33,  // 86: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	35,  // 87: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	38,  // 88: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	41,  // 89: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	41,  // 90: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 91: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	46,  // 92: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	48,  // 93: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	50,  // 94: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	51,  // 95: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	90,  // 96: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	91,  // 97: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	52,  // 98: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	53,  // 99: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	56,  // 100: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	60,  // 101: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	62,  // 102: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 103: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 104: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	92,  // 105: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 106: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	93,  // 107: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 108: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	94,  // 109: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	71,  // 110: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	95,  // 111: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 112: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	73,  // 113: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 114: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	75,  // 115: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	87,  // 116: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	96,  // 117: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 118: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	97,  // 119: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	78,  // 120: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	98,  // 121: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	29,  // 122: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	31,  // 123: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	99,  // 124: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	100, // 125: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	37,  // 126: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	40,  // 127: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	43,  // 128: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	44,  // 129: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	101, // 130: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	47,  // 131: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	49,  // 132: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	102, // 133: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	103, // 134: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	104, // 135: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	86,  // 136: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	54,  // 137: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	54,  // 138: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	58,  // 139: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	61,  // 140: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	63,  // 141: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	103, // [103:142] is the sub-list for method output_type
+	64,  // [64:103] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -4933,6 +4974,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 	file_streamjury_v1_entry_proto_init()
 	file_streamjury_v1_event_proto_init()
 	file_streamjury_v1_genesis_proto_init()
+	file_streamjury_v1_proof_proto_init()
 	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_runs_proto_init()
 	file_streamjury_v1_transaction_proto_init()

@@ -1269,6 +1269,19 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 		return (*ExportRequest)(nil)
 	}
 	r := new(ExportRequest)
+	r.FirstRecordIndex = m.FirstRecordIndex
+	if rhs := m.PrefixRootHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrefixRootHash = tmpBytes
+	}
+	if rhs := m.StateAttestations; rhs != nil {
+		tmpContainer := make([]*Attestation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StateAttestations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3351,6 +3364,29 @@ func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
 		return true
 	} else if this == nil || that == nil {
 		return false
+	}
+	if this.FirstRecordIndex != that.FirstRecordIndex {
+		return false
+	}
+	if string(this.PrefixRootHash) != string(that.PrefixRootHash) {
+		return false
+	}
+	if len(this.StateAttestations) != len(that.StateAttestations) {
+		return false
+	}
+	for i, vx := range this.StateAttestations {
+		vy := that.StateAttestations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Attestation{}
+			}
+			if q == nil {
+				q = &Attestation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6992,6 +7028,36 @@ func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StateAttestations) > 0 {
+		for iNdEx := len(m.StateAttestations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StateAttestations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if len(m.PrefixRootHash) > 0 {
+		i -= len(m.PrefixRootHash)
+		copy(dAtA[i:], m.PrefixRootHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrefixRootHash)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.FirstRecordIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRecordIndex))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -8953,6 +9019,19 @@ func (m *ExportRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.FirstRecordIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstRecordIndex))
+	}
+	l = len(m.PrefixRootHash)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.StateAttestations) > 0 {
+		for _, e := range m.StateAttestations {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16776,6 +16855,93 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ExportRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRecordIndex", wireType)
+			}
+			m.FirstRecordIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRecordIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixRootHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrefixRootHash = append(m.PrefixRootHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrefixRootHash == nil {
+				m.PrefixRootHash = []byte{}
+			}
+			iNdEx = postIndex
+		case 112:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateAttestations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateAttestations = append(m.StateAttestations, &Attestation{})
+			if err := m.StateAttestations[len(m.StateAttestations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,7 @@ type caseCommands struct {
 	List    caseListCommand    `cmd:"" help:"List open or closed cases, newest first."`
 	Show    caseShowCommand    `cmd:"" help:"Show a case's stage or verdict, its accusations, and what it cost each party."`
 	Explain caseExplainCommand `cmd:"" help:"Show a case's evidence, panels and votes, and recompute each draw."`
+	Prove   caseProveCommand   `cmd:"" help:"Write a small file with which 'verify' checks a closed case's draws and votes offline."`
 }
 
 type caseListCommand struct {

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -110,35 +108,13 @@ func (c *caseExplainCommand) replayCase(s *session) (*caseFile, error) {
 func (f *caseFile) explainCase() (output.Record, error) {
 	var panels, votes []output.Record
 	for index, panel := range f.record.Panels {
-		if err := f.checkDraw(index, panel); err != nil {
+		if err := sortition.CheckDraw(f.memberships[panel.MembershipEpoch], protocol.CaseID(f.record.Id), index, panel); err != nil {
 			return nil, fmt.Errorf("panel %d of case %d: %w", index, f.record.Id, err)
 		}
 		panels = append(panels, describePanel(index, panel))
 		votes = append(votes, describeSeats(index, panel)...)
 	}
 	return f.summarizeCase().Add("panels", panels).Add("seats", votes), nil
-}
-
-// checkDraw recomputes a panel's seats from its randomness and the frozen membership.
-func (f *caseFile) checkDraw(index int, panel *apiv1.Panel) error {
-	if len(panel.Seats) == 0 {
-		return nil
-	}
-	pool, err := sortition.NewPool(f.memberships[panel.MembershipEpoch])
-	if err != nil {
-		return err
-	}
-	if hash := pool.GetHash(); !bytes.Equal(hash[:], panel.MembershipHash) {
-		return fmt.Errorf("membership_hash is %x, but the membership of epoch %d hashes to %s", panel.MembershipHash, panel.MembershipEpoch, hash)
-	}
-	randomness, err := protocol.NewHash(panel.Randomness)
-	if err != nil {
-		return err
-	}
-	if seats := pool.DrawSeats(randomness, protocol.CaseID(f.record.Id), index, len(panel.Seats)); !slices.Equal(seats, panel.Seats) {
-		return fmt.Errorf("recorded seats are %v, but the draw gives %v", panel.Seats, seats)
-	}
-	return nil
 }
 
 func describeEvidence(accuser string, filedAtMs int64, charge apiv1.Charge, samples *apiv1.SampleSummary) output.Record {

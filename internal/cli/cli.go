@@ -56,6 +56,7 @@ type rootCommand struct {
 	Relay   relayCommands   `cmd:"" help:"Run, stake and inspect relays."`
 	Case    caseCommands    `cmd:"" help:"Inspect cases against relays."`
 	Epoch   epochCommands   `cmd:"" help:"Inspect settlements."`
+	Payment paymentCommands `cmd:"" help:"Prove a relay's pay."`
 	Account accountCommands `cmd:"" help:"Show balances and transfer money."`
 	Key     keyCommands     `cmd:"" help:"Generate and inspect key files."`
 	Genesis genesisCommands `cmd:"" help:"Define a new network."`

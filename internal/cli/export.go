@@ -14,8 +14,9 @@ import (
 const publicFileMode = 0o644
 
 type exportCommand struct {
-	Out string `required:"" placeholder:"FILE" help:"File to create."`
-	As  string `type:"path" placeholder:"FILE" help:"Key file of a relay, sponsor or funded account, which needs none of the slots that anonymous exports share."`
+	Out   string    `required:"" placeholder:"FILE" help:"File to create."`
+	Since dateValue `placeholder:"DATE" help:"Start at the last signed state at or before this day or RFC 3339 time, for 'verify --from'. The default is the genesis."`
+	As    string    `type:"path" placeholder:"FILE" help:"Key file of a relay, sponsor or funded account, which needs none of the slots that anonymous exports share."`
 }
 
 func (c *exportCommand) Run(s *session) error {
@@ -28,7 +29,12 @@ func (c *exportCommand) Run(s *session) error {
 			return err
 		}
 	}
-	return s.downloadFile(c.Out, (*client.Client).Export)
+	if c.Since.start.IsZero() {
+		return s.downloadFile(c.Out, (*client.Client).Export)
+	}
+	return s.downloadFile(c.Out, func(ledger *client.Client, ctx context.Context, file io.Writer) error {
+		return ledger.ExportSince(ctx, c.Since.start, file)
+	})
 }
 
 // progressWriter passes the running byte count to report.

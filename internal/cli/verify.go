@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -44,14 +45,22 @@ func (f genesisHashFlag) loadKnownCheckpoint() (*verifier.Checkpoint, error) {
 	return &verifier.Checkpoint{RecordCount: recordCount, RootHash: rootHash}, nil
 }
 
+// resolveGenesisHash returns zero if no setting names a network.
+func (f genesisHashFlag) resolveGenesisHash(s *session) (protocol.Hash, error) {
+	if f.GenesisHash != (protocol.Hash{}) || s.Genesis == "" {
+		return f.GenesisHash, nil
+	}
+	initial, err := s.loadGenesis()
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return genesis.GetNetworkID(initial), nil
+}
+
 // verifyExport also reports whether the export was pinned to a network.
-func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifier.Options) (*verifier.Report, bool, error) {
-	if f.GenesisHash == (protocol.Hash{}) && s.Genesis != "" {
-		initial, err := s.loadGenesis()
-		if err != nil {
-			return nil, false, err
-		}
-		f.GenesisHash = genesis.GetNetworkID(initial)
+func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifier.Options) (_ *verifier.Report, isPinned bool, err error) {
+	if f.GenesisHash, err = f.resolveGenesisHash(s); err != nil {
+		return nil, false, err
 	}
 	known, err := f.loadKnownCheckpoint()
 	if err != nil {
@@ -66,6 +75,7 @@ func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifie
 	report, err := verifier.Verify(s.ctx, export, verifier.Options{
 		GenesisHash:     f.GenesisHash,
 		KnownCheckpoint: known,
+		From:            callbacks.From,
 		OnEvent:         callbacks.OnEvent,
 		OnFinalState:    callbacks.OnFinalState,
 		OnProgress: func(progress verifier.Progress) {
@@ -83,12 +93,20 @@ func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifie
 
 type verifyCommand struct {
 	genesisHashFlag
-	File string `arg:"" help:"Output of 'export'."`
+	From dateValue `placeholder:"DATE" help:"Accept the output of 'export --since' for this time or an earlier one: a day or an RFC 3339 time."`
+	File string    `arg:"" help:"Output of 'export', 'case prove' or 'payment prove'."`
 }
 
 func (c *verifyCommand) Run(s *session) error {
-	report, isPinned, err := c.verifyExport(s, c.File, verifier.Options{})
-	if err != nil {
+	if content, err := readProofFile(c.File); err != nil {
+		return err
+	} else if content != nil {
+		return c.verifyProof(s, content)
+	}
+	report, isPinned, err := c.verifyExport(s, c.File, verifier.Options{From: c.From.start})
+	if errors.Is(err, verifier.ErrStartsLate) {
+		return fmt.Errorf("%w; accept that with --from", err)
+	} else if err != nil {
 		return err
 	}
 	var lineages []string

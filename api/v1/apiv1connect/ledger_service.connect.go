@@ -123,6 +123,11 @@ const (
 	// LedgerServiceGetInclusionProofProcedure is the fully-qualified name of the LedgerService's
 	// GetInclusionProof RPC.
 	LedgerServiceGetInclusionProofProcedure = "/streamjury.v1.LedgerService/GetInclusionProof"
+	// LedgerServiceGetProofProcedure is the fully-qualified name of the LedgerService's GetProof RPC.
+	LedgerServiceGetProofProcedure = "/streamjury.v1.LedgerService/GetProof"
+	// LedgerServiceGetStateAttestationProcedure is the fully-qualified name of the LedgerService's
+	// GetStateAttestation RPC.
+	LedgerServiceGetStateAttestationProcedure = "/streamjury.v1.LedgerService/GetStateAttestation"
 	// LedgerServiceBackupProcedure is the fully-qualified name of the LedgerService's Backup RPC.
 	LedgerServiceBackupProcedure = "/streamjury.v1.LedgerService/Backup"
 	// LedgerServiceExportProcedure is the fully-qualified name of the LedgerService's Export RPC.
@@ -180,6 +185,10 @@ type LedgerServiceClient interface {
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.LedgerCheckpoint, error)
 	// GetInclusionProof waits, for about one round at most, until a signed checkpoint covers the record.
 	GetInclusionProof(context.Context, *v1.GetInclusionProofRequest) (*v1.InclusionProof, error)
+	// GetProof shows a closed case or a payment from the genesis hash alone.
+	GetProof(context.Context, *v1.GetProofRequest) (*v1.Proof, error)
+	// GetStateAttestation returns this member's word on a state that it has saved. Its body is a StateSummary.
+	GetStateAttestation(context.Context, *v1.GetStateAttestationRequest) (*v1.Attestation, error)
 	// Backup streams a file from which the whole ledger can be restored. The caller's TLS certificate must be the admin
 	// key or a member's node key.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.FileChunk], error)
@@ -397,6 +406,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetInclusionProof")),
 			connect.WithClientOptions(opts...),
 		),
+		getProof: connect.NewClient[v1.GetProofRequest, v1.Proof](
+			httpClient,
+			baseURL+LedgerServiceGetProofProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetProof")),
+			connect.WithClientOptions(opts...),
+		),
+		getStateAttestation: connect.NewClient[v1.GetStateAttestationRequest, v1.Attestation](
+			httpClient,
+			baseURL+LedgerServiceGetStateAttestationProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetStateAttestation")),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[v1.BackupRequest, v1.FileChunk](
 			httpClient,
 			baseURL+LedgerServiceBackupProcedure,
@@ -464,6 +485,8 @@ type ledgerServiceClient struct {
 	listRelayQuality     *connect.Client[v1.ListRelayQualityRequest, v1.ListRelayQualityResponse]
 	getCheckpoint        *connect.Client[v1.GetCheckpointRequest, v1.LedgerCheckpoint]
 	getInclusionProof    *connect.Client[v1.GetInclusionProofRequest, v1.InclusionProof]
+	getProof             *connect.Client[v1.GetProofRequest, v1.Proof]
+	getStateAttestation  *connect.Client[v1.GetStateAttestationRequest, v1.Attestation]
 	backup               *connect.Client[v1.BackupRequest, v1.FileChunk]
 	export               *connect.Client[v1.ExportRequest, v1.FileChunk]
 	watch                *connect.Client[v1.WatchRequest, v1.WatchUpdate]
@@ -759,6 +782,24 @@ func (c *ledgerServiceClient) GetInclusionProof(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// GetProof calls streamjury.v1.LedgerService.GetProof.
+func (c *ledgerServiceClient) GetProof(ctx context.Context, req *v1.GetProofRequest) (*v1.Proof, error) {
+	response, err := c.getProof.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStateAttestation calls streamjury.v1.LedgerService.GetStateAttestation.
+func (c *ledgerServiceClient) GetStateAttestation(ctx context.Context, req *v1.GetStateAttestationRequest) (*v1.Attestation, error) {
+	response, err := c.getStateAttestation.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Backup calls streamjury.v1.LedgerService.Backup.
 func (c *ledgerServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.FileChunk], error) {
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
@@ -832,6 +873,10 @@ type LedgerServiceHandler interface {
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.LedgerCheckpoint, error)
 	// GetInclusionProof waits, for about one round at most, until a signed checkpoint covers the record.
 	GetInclusionProof(context.Context, *v1.GetInclusionProofRequest) (*v1.InclusionProof, error)
+	// GetProof shows a closed case or a payment from the genesis hash alone.
+	GetProof(context.Context, *v1.GetProofRequest) (*v1.Proof, error)
+	// GetStateAttestation returns this member's word on a state that it has saved. Its body is a StateSummary.
+	GetStateAttestation(context.Context, *v1.GetStateAttestationRequest) (*v1.Attestation, error)
 	// Backup streams a file from which the whole ledger can be restored. The caller's TLS certificate must be the admin
 	// key or a member's node key.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.FileChunk]) error
@@ -1045,6 +1090,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetInclusionProof")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetProofHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetProofProcedure,
+		svc.GetProof,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetProof")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetStateAttestationHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetStateAttestationProcedure,
+		svc.GetStateAttestation,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetStateAttestation")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceBackupHandler := connect.NewServerStreamHandlerSimple(
 		LedgerServiceBackupProcedure,
 		svc.Backup,
@@ -1141,6 +1198,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetCheckpointHandler.ServeHTTP(w, r)
 		case LedgerServiceGetInclusionProofProcedure:
 			ledgerServiceGetInclusionProofHandler.ServeHTTP(w, r)
+		case LedgerServiceGetProofProcedure:
+			ledgerServiceGetProofHandler.ServeHTTP(w, r)
+		case LedgerServiceGetStateAttestationProcedure:
+			ledgerServiceGetStateAttestationHandler.ServeHTTP(w, r)
 		case LedgerServiceBackupProcedure:
 			ledgerServiceBackupHandler.ServeHTTP(w, r)
 		case LedgerServiceExportProcedure:
@@ -1286,6 +1347,14 @@ func (UnimplementedLedgerServiceHandler) GetCheckpoint(context.Context, *v1.GetC
 
 func (UnimplementedLedgerServiceHandler) GetInclusionProof(context.Context, *v1.GetInclusionProofRequest) (*v1.InclusionProof, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetInclusionProof is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetProof(context.Context, *v1.GetProofRequest) (*v1.Proof, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetProof is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetStateAttestation(context.Context, *v1.GetStateAttestationRequest) (*v1.Attestation, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetStateAttestation is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.FileChunk]) error {

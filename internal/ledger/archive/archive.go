@@ -174,8 +174,8 @@ func (a *Archive) reportDamage(err error) {
 	a.reportFailure(err)
 }
 
-// Enqueue states that the records from startIndex up to but excluding endIndex may hold events. Records between two
-// calls' ranges must hold none. It does not block.
+// Enqueue states that the records from startIndex up to but excluding endIndex may hold events or deals. Records between
+// two calls' ranges must hold none. It does not block.
 func (a *Archive) Enqueue(startIndex, endIndex uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

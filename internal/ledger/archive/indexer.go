@@ -154,6 +154,7 @@ func (w *recordWriter) addRecord(index uint64, record []byte) error {
 		w.addMovements(timeMs, movements, true)
 		return w.err
 	}
+	w.addDeal(record)
 	events, err := decodeEvents(record)
 	for _, event := range events {
 		w.addEvent(event)

@@ -36,6 +36,7 @@ const (
 	removedRelayTable                    // (relay ID) -> Relay
 	removedStreamTable                   // (stream ID) -> Stream with its last route
 	removedIndexTable                    // (Selector, ID) -> nothing
+	dealTable                            // (session of a key generation, record index) -> nothing
 )
 
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to

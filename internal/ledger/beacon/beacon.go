@@ -55,5 +55,5 @@ func (s Scheme) EncodeCheckpointMessage(checkpoint *apiv1.LedgerCheckpoint) []by
 	message = binary.BigEndian.AppendUint64(message, checkpoint.GetRound())
 	message = binary.BigEndian.AppendUint64(message, uint64(checkpoint.GetTimeMs()))
 	message = binary.BigEndian.AppendUint64(message, checkpoint.GetRecordCount())
-	return append(message, checkpoint.GetRootHash()...)
+	return append(append(message, checkpoint.GetRootHash()...), checkpoint.GetPaymentsRoot()...)
 }

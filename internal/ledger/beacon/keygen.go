@@ -37,8 +37,7 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 	if senderIndex < 0 {
 		return nil, fmt.Errorf("member %d is not in session %d", message.GetMemberId(), sharing.SessionId)
 	}
-	nodeKey, err := identity.NewPublicKey(sharing.Holders[senderIndex].NodeKey)
-	if err != nil || !nodeKey.Verify(keygenDomain, s.network, message.Step, message.Signature) {
+	if !s.isSignedBy(sharing.Holders[senderIndex], message) {
 		return nil, fmt.Errorf("key generation step of member %d %w", message.MemberId, ErrForgedStep)
 	}
 	if sharing.IsProven && !bytes.Equal(step.TranscriptHash, hashTranscript(sharing, step)) {
@@ -55,6 +54,11 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 	default:
 		return applyApproval(state, message.MemberId)
 	}
+}
+
+func (s Scheme) isSignedBy(member *apiv1.LedgerMember, message *apiv1.KeygenMessage) bool {
+	nodeKey, err := identity.NewPublicKey(member.NodeKey)
+	return err == nil && nodeKey.Verify(keygenDomain, s.network, message.Step, message.Signature)
 }
 
 func (s Scheme) applyDeal(state *apiv1.BeaconState, dealerID uint64, deal *apiv1.Deal) (*apiv1.BeaconState, error) {

@@ -27,6 +27,9 @@ func hashSession(sharing *apiv1.KeySharing, deals []*apiv1.QualifiedDeal) []byte
 // encodeProofMessage returns what Deal.proof signs. A dealer that derives its first commitment from those of the earlier
 // deals, to cancel them, does not know that commitment's secret and cannot sign.
 func (s Scheme) encodeProofMessage(sharing *apiv1.KeySharing, dealerID uint64, deal *apiv1.Deal) []byte {
-	return slices.Concat([]byte("streamjury/v2/deal-proof\x00"), s.network[:], hashSession(sharing, nil),
-		binary.BigEndian.AppendUint64(nil, dealerID), deal.Commitments[0])
+	return s.encodeTranscriptProof(hashSession(sharing, nil), dealerID, deal)
+}
+
+func (s Scheme) encodeTranscriptProof(transcriptHash []byte, dealerID uint64, deal *apiv1.Deal) []byte {
+	return slices.Concat([]byte("streamjury/v2/deal-proof\x00"), s.network[:], transcriptHash, binary.BigEndian.AppendUint64(nil, dealerID), deal.Commitments[0])
 }

@@ -16,6 +16,7 @@ const (
 	exportMagicPrefix = "streamjury-export "
 	exportMagic       = exportMagicPrefix + "v1\n"
 	headerFrameIndex  = math.MaxUint64
+	stateFrameIndex   = headerFrameIndex - 1
 )
 
 // WriteExportHeader writes everything that precedes an export's first record.
@@ -51,4 +52,23 @@ func ReadExportHeader(reader io.Reader) (*apiv1.ExportHeader, error) {
 		return nil, errors.New("header lacks its genesis or its checkpoint")
 	}
 	return header, nil
+}
+
+// WriteSignedState writes the frame that follows the header of an export which starts at a state.
+func WriteSignedState(writer io.Writer, signed *apiv1.SignedState) error {
+	encoded, err := signed.MarshalVT()
+	if err == nil {
+		_, err = writer.Write(AppendFrame(nil, stateFrameIndex, encoded))
+	}
+	return err
+}
+
+// ReadSignedState reads what WriteSignedState wrote.
+func ReadSignedState(reader io.Reader) (*apiv1.SignedState, error) {
+	encoded, err := ReadFrame(reader, stateFrameIndex)
+	if err != nil {
+		return nil, err
+	}
+	signed := new(apiv1.SignedState)
+	return signed, signed.UnmarshalVT(encoded)
 }

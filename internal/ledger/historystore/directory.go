@@ -111,6 +111,14 @@ func (d *storeDirectory) readFile(path string, read func(*io.SectionReader) erro
 	return nil
 }
 
+// WriteFile leaves path durable with all of content, or as it was.
+func WriteFile(fileSystem vfs.FS, path string, content []byte) error {
+	return replaceFile(fileSystem, path, func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	})
+}
+
 // replaceFile leaves path durable with all of the output of write, or as it was.
 func replaceFile(fileSystem vfs.FS, path string, write func(io.Writer) error) error {
 	if err := writeFile(fileSystem, path+stagedSuffix, write); err != nil {

@@ -125,7 +125,7 @@ func (f *segmentedFile) moveSegment(index int64) error {
 	if f.segments[index] != local {
 		return nil
 	}
-	if err := replaceFile(f.fs, f.getPath(f.formatName(index, cold)), func(io.Writer) error { return nil }); err != nil {
+	if err := WriteFile(f.fs, f.getPath(f.formatName(index, cold)), nil); err != nil {
 		return err
 	}
 	return f.replaceSegmentLocked(index, cold)

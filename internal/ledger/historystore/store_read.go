@@ -194,16 +194,21 @@ func listSubtreeIndexes(recordCount uint64) (storedIndexes []int64) {
 
 // WriteExport writes an export of the records that checkpoint covers. It may run concurrently with Append.
 func (s *Store) WriteExport(writer io.Writer, genesis *apiv1.Genesis, checkpoint *apiv1.LedgerCheckpoint) error {
-	return s.WriteExportPart(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint})
+	return s.WriteExportPart(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint}, nil)
 }
 
-// WriteExportPart writes the export that header describes.
-func (s *Store) WriteExportPart(writer io.Writer, header *apiv1.ExportHeader) error {
+// WriteExportPart writes the export that header describes. start may be nil.
+func (s *Store) WriteExportPart(writer io.Writer, header *apiv1.ExportHeader, start *apiv1.SignedState) error {
 	if len(header.Checkpoint.GetSignature()) == 0 {
 		return errors.New("export needs a signed checkpoint, and no beacon round is revealed yet")
 	}
 	if err := history.WriteExportHeader(writer, header); err != nil {
 		return err
+	}
+	if start != nil {
+		if err := history.WriteSignedState(writer, start); err != nil {
+			return err
+		}
 	}
 	return s.WriteRecords(writer, header.FirstRecordIndex, header.Checkpoint.RecordCount)
 }

@@ -100,7 +100,7 @@ func (r *scrubRunner) step() (delay time.Duration, err error) {
 	// Without its cold directory the node would fetch the whole old history from its peers.
 	isColdDirectoryMissing := r.store.CheckColdDirectory() != nil
 	if isColdDirectoryMissing || time.Now().Before(r.nextPassTime) && !r.store.IsDamaged() {
-		return scrubStepInterval, nil
+		return scrubStepInterval, nil //nolint:nilerr // The compaction reports the directory.
 	}
 	isComplete, err := r.scrubber.Step(scrubStepBytes)
 	if isComplete {

@@ -67,7 +67,15 @@ func (s *service) Export(ctx context.Context, request *apiv1.ExportRequest, stre
 		return err
 	}
 	header := &apiv1.ExportHeader{Genesis: s.config.Genesis, Checkpoint: checkpoint, FirstRecordIndex: request.FirstRecordIndex}
-	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error { return s.ledger.GetHistory().WriteExportPart(writer, header) })
+	var start *apiv1.SignedState
+	if len(request.StateAttestations) > 0 {
+		var summary *apiv1.StateSummary
+		if start, summary, err = s.loadSignedState(ctx, request.StateAttestations); err != nil {
+			return err
+		}
+		header.FirstRecordIndex = summary.RecordCount
+	}
+	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error { return s.ledger.GetHistory().WriteExportPart(writer, header, start) })
 }
 
 func (s *service) checkExportPrefix(request *apiv1.ExportRequest, checkpoint *apiv1.LedgerCheckpoint) (err error) {

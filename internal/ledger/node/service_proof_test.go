@@ -1,0 +1,42 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/verifier"
+)
+
+func TestExportStartsAtASavedStateAfterAChangeOfMembers(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Second})
+	l.Launch()
+	var export bytes.Buffer
+	require.ErrorIs(t, l.Client.ExportSince(l.NewContext(), time.Now().Add(-time.Hour), &export), client.ErrNotFound)
+	addedID := l.ReplaceMember(1)
+	l.WaitUntilServing(addedID)
+	l.WaitUntil("the new key is active", func() bool { return len(l.GetNodeStatus(2).GetParticipants()) == 3 })
+	changedAt := time.Now()
+	l.WaitUntil("the members have saved a state", func() bool {
+		export.Reset()
+		now := time.Now()
+		if l.Client.ExportSince(l.NewContext(), now, &export) != nil {
+			return false
+		}
+		report, err := verifier.Verify(t.Context(), &export, verifier.Options{GenesisHash: l.Client.NetworkID(), From: now})
+		require.NoError(t, err)
+		require.True(t, report.IsAuthenticated)
+		return report.StartTime.After(changedAt) && slices.Contains(report.KeyHolderIDs, uint64(addedID))
+	})
+
+	for _, request := range []*apiv1.GetProofRequest{{CaseId: 1}, {Epoch: 1, RelayId: 1}, {Epoch: 1 << 40}} {
+		_, err := l.Client.GetProof(l.NewContext(), request)
+		require.ErrorIs(t, err, client.ErrNotFound)
+	}
+}
