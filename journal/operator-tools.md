@@ -32,7 +32,7 @@ ledger's own planner on a copy of the records, for 80 reviews and eight seeds. A
 | 5 with a quarter of the capacity | 7,089 | 7,209 |
 | 40 of equal stake | 120,122 | 119,673 |
 
-It assumes that deposits last, and that absent relays stay away.
+One seed takes 0.5 s with 6,000 relays and 40,000 streams. It assumes that deposits last, and that absent relays stay away.
 
 ## The image
 

@@ -20,4 +20,11 @@ the default. `GOGC` in the environment turns this off.
 
 **Wrong guess.** A quarter was expected to add 80 MiB. The allocator rounds a batch of just over 16 KiB up to 18 KiB, which is the likely rest.
 
-**Not measured.** The CPU time of the additional collections with a full history.
+**Cost.** Five relays carried the same 200 streams at once, with a full history of 64 MiB and no subscriber, on a busy host. Two had `GOGC=100`. Over 40 s:
+
+| Traffic | `GOGC=100`: CPU, collections, peak memory | Chosen |
+|---|---|---|
+| 5,000 messages/s of 200 B | 8.88 and 8.93 s, 9, 186 MiB | 9.35 to 9.43 s, 96, 127 MiB |
+| 2,000 messages/s of 4,000 B | 5.98 and 6.00 s, 9, 180 MiB | 6.49 to 6.55 s, 108, 123 MiB |
+
+That is 1.3% of one core, or 5% to 9% of a relay that only receives. Set `GOGC=100` where memory is plentiful. The cost with subscribers was not measured.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,5 +55,18 @@ func TestForecastMatchesThePayThatNewRelaysLaterGet(t *testing.T) {
 			t.Log(actualPay, loads)
 			require.InEpsilon(t, actualPay, loads[epochCount-1].PayPerEpoch, 0.1)
 		})
+	}
+}
+
+func BenchmarkForecastAtFullScale(b *testing.B) {
+	network := statetest.NewNetwork(b, epochLength)
+	network.JoinRelays(6000, 100_000)
+	for batch := range slices.Chunk(newOrders(40_000, 1), state.MaxBatchSize) {
+		network.CreateStreams(batch...)
+	}
+	network.Launch()
+	relays, streams := listRecords(network)
+	for b.Loop() {
+		state.ForecastAssignment(relays, streams, network.GetParameters().MinStake, state.PoolGrowth{RelayCount: 50, Stake: 100_000}, 8, 1)
 	}
 }

@@ -26,7 +26,7 @@ func getPercent(liveBytes, scannableBytes, cacheBytes int64) int {
 }
 
 // Adjust sets the process's GOGC after each collection until ctx ends, for a heap with a cache of up to cacheBytes of
-// byte buffers. It does nothing if the environment sets GOGC.
+// byte buffers. It does nothing if the environment sets GOGC: 100 saves about 1% of a core, and doubles the cache's memory.
 func Adjust(ctx context.Context, cacheBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
