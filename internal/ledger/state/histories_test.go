@@ -15,7 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 )
 
-var historyCount = flag.Int("history-count", 12, "number of random histories")
+var historyCount = flag.Int("history-count", 30, "number of random histories")
 
 // holdingKey identifies a holding. A sponsor's deposits count as one.
 type holdingKey struct {

@@ -11,7 +11,7 @@ import (
 
 var (
 	firstSeedFlag = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCountFlag = flag.Int("seed-count", 40, "number of seeds of TestSeeds")
+	seedCountFlag = flag.Int("seed-count", 120, "number of seeds of TestSeeds")
 	traceFlag     = flag.Bool("trace-seed", false, "print the faults and the replicas' logs; use with -seed-count=1")
 )
 
