@@ -27,7 +27,9 @@ type BeaconState struct {
 	// The sharing that signs; absent until the first key generation completes.
 	Active *KeySharing `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
 	// The key generation in progress, if any.
-	Pending       *KeySharing `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending *KeySharing `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Rules 4. Added members that have not joined, and so belong to no sharing.
+	Candidates    []*LedgerMember `protobuf:"bytes,110,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *BeaconState) GetActive() *KeySharing {
 func (x *BeaconState) GetPending() *KeySharing {
 	if x != nil {
 		return x.Pending
+	}
+	return nil
+}
+
+func (x *BeaconState) GetCandidates() []*LedgerMember {
+	if x != nil {
+		return x.Candidates
 	}
 	return nil
 }
@@ -416,6 +425,7 @@ type KeygenStep struct {
 	//
 	//	*KeygenStep_Deal
 	//	*KeygenStep_Response
+	//	*KeygenStep_Join
 	Kind isKeygenStep_Kind `protobuf_oneof:"kind"`
 	// Binds a deal to the session's holders, and a response to its deals too.
 	TranscriptHash []byte `protobuf:"bytes,4,opt,name=transcript_hash,json=transcriptHash,proto3" json:"transcript_hash,omitempty"`
@@ -485,6 +495,15 @@ func (x *KeygenStep) GetResponse() *DealResponse {
 	return nil
 }
 
+func (x *KeygenStep) GetJoin() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*KeygenStep_Join); ok {
+			return x.Join
+		}
+	}
+	return false
+}
+
 func (x *KeygenStep) GetTranscriptHash() []byte {
 	if x != nil {
 		return x.TranscriptHash
@@ -504,18 +523,28 @@ type KeygenStep_Response struct {
 	Response *DealResponse `protobuf:"bytes,3,opt,name=response,proto3,oneof"`
 }
 
+type KeygenStep_Join struct {
+	// A candidate runs, and asks for a share. The step has no other field.
+	Join bool `protobuf:"varint,110,opt,name=join,proto3,oneof"`
+}
+
 func (*KeygenStep_Deal) isKeygenStep_Kind() {}
 
 func (*KeygenStep_Response) isKeygenStep_Kind() {}
+
+func (*KeygenStep_Join) isKeygenStep_Kind() {}
 
 var File_streamjury_v1_beacon_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/beacon.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/genesis.proto\"u\n" +
+	"\x1astreamjury/v1/beacon.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/genesis.proto\"\xb2\x01\n" +
 	"\vBeaconState\x121\n" +
 	"\x06active\x18\x01 \x01(\v2\x19.streamjury.v1.KeySharingR\x06active\x123\n" +
-	"\apending\x18\x02 \x01(\v2\x19.streamjury.v1.KeySharingR\apending\"\xdf\x02\n" +
+	"\apending\x18\x02 \x01(\v2\x19.streamjury.v1.KeySharingR\apending\x12;\n" +
+	"\n" +
+	"candidates\x18n \x03(\v2\x1b.streamjury.v1.LedgerMemberR\n" +
+	"candidates\"\xdf\x02\n" +
 	"\n" +
 	"KeySharing\x12\x1d\n" +
 	"\n" +
@@ -539,13 +568,14 @@ const file_streamjury_v1_beacon_proto_rawDesc = "" +
 	"\rKeygenMessage\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc2\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd8\x01\n" +
 	"\n" +
 	"KeygenStep\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12)\n" +
 	"\x04deal\x18\x02 \x01(\v2\x13.streamjury.v1.DealH\x00R\x04deal\x129\n" +
-	"\bresponse\x18\x03 \x01(\v2\x1b.streamjury.v1.DealResponseH\x00R\bresponse\x12'\n" +
+	"\bresponse\x18\x03 \x01(\v2\x1b.streamjury.v1.DealResponseH\x00R\bresponse\x12\x14\n" +
+	"\x04join\x18n \x01(\bH\x00R\x04join\x12'\n" +
 	"\x0ftranscript_hash\x18\x04 \x01(\fR\x0etranscriptHashB\x06\n" +
 	"\x04kindB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
@@ -575,17 +605,18 @@ var file_streamjury_v1_beacon_proto_goTypes = []any{
 var file_streamjury_v1_beacon_proto_depIdxs = []int32{
 	1, // 0: streamjury.v1.BeaconState.active:type_name -> streamjury.v1.KeySharing
 	1, // 1: streamjury.v1.BeaconState.pending:type_name -> streamjury.v1.KeySharing
-	7, // 2: streamjury.v1.KeySharing.holders:type_name -> streamjury.v1.LedgerMember
-	2, // 3: streamjury.v1.KeySharing.deals:type_name -> streamjury.v1.QualifiedDeal
-	7, // 4: streamjury.v1.KeySharing.next_holders:type_name -> streamjury.v1.LedgerMember
-	3, // 5: streamjury.v1.QualifiedDeal.deal:type_name -> streamjury.v1.Deal
-	3, // 6: streamjury.v1.KeygenStep.deal:type_name -> streamjury.v1.Deal
-	4, // 7: streamjury.v1.KeygenStep.response:type_name -> streamjury.v1.DealResponse
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 2: streamjury.v1.BeaconState.candidates:type_name -> streamjury.v1.LedgerMember
+	7, // 3: streamjury.v1.KeySharing.holders:type_name -> streamjury.v1.LedgerMember
+	2, // 4: streamjury.v1.KeySharing.deals:type_name -> streamjury.v1.QualifiedDeal
+	7, // 5: streamjury.v1.KeySharing.next_holders:type_name -> streamjury.v1.LedgerMember
+	3, // 6: streamjury.v1.QualifiedDeal.deal:type_name -> streamjury.v1.Deal
+	3, // 7: streamjury.v1.KeygenStep.deal:type_name -> streamjury.v1.Deal
+	4, // 8: streamjury.v1.KeygenStep.response:type_name -> streamjury.v1.DealResponse
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_beacon_proto_init() }
@@ -597,6 +628,7 @@ func file_streamjury_v1_beacon_proto_init() {
 	file_streamjury_v1_beacon_proto_msgTypes[6].OneofWrappers = []any{
 		(*KeygenStep_Deal)(nil),
 		(*KeygenStep_Response)(nil),
+		(*KeygenStep_Join)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

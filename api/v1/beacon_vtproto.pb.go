@@ -26,6 +26,13 @@ func (m *BeaconState) CloneVT() *BeaconState {
 	r := new(BeaconState)
 	r.Active = m.Active.CloneVT()
 	r.Pending = m.Pending.CloneVT()
+	if rhs := m.Candidates; rhs != nil {
+		tmpContainer := make([]*LedgerMember, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Candidates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +242,15 @@ func (m *KeygenStep_Response) CloneVT() isKeygenStep_Kind {
 	return r
 }
 
+func (m *KeygenStep_Join) CloneVT() isKeygenStep_Kind {
+	if m == nil {
+		return (*KeygenStep_Join)(nil)
+	}
+	r := new(KeygenStep_Join)
+	r.Join = m.Join
+	return r
+}
+
 func (this *BeaconState) EqualVT(that *BeaconState) bool {
 	if this == that {
 		return true
@@ -246,6 +262,23 @@ func (this *BeaconState) EqualVT(that *BeaconState) bool {
 	}
 	if !this.Pending.EqualVT(that.Pending) {
 		return false
+	}
+	if len(this.Candidates) != len(that.Candidates) {
+		return false
+	}
+	for i, vx := range this.Candidates {
+		vy := that.Candidates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LedgerMember{}
+			}
+			if q == nil {
+				q = &LedgerMember{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -536,6 +569,23 @@ func (this *KeygenStep_Response) EqualVT(thatIface isKeygenStep_Kind) bool {
 	return true
 }
 
+func (this *KeygenStep_Join) EqualVT(thatIface isKeygenStep_Kind) bool {
+	that, ok := thatIface.(*KeygenStep_Join)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Join != that.Join {
+		return false
+	}
+	return true
+}
+
 func (m *BeaconState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -565,6 +615,20 @@ func (m *BeaconState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Candidates) > 0 {
+		for iNdEx := len(m.Candidates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Candidates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.Pending != nil {
 		size, err := m.Pending.MarshalToSizedBufferVT(dAtA[:i])
@@ -995,6 +1059,25 @@ func (m *KeygenStep_Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *KeygenStep_Join) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KeygenStep_Join) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Join {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x6
+	i--
+	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
 func (m *BeaconState) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1008,6 +1091,12 @@ func (m *BeaconState) SizeVT() (n int) {
 	if m.Pending != nil {
 		l = m.Pending.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Candidates) > 0 {
+		for _, e := range m.Candidates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1184,6 +1273,15 @@ func (m *KeygenStep_Response) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *KeygenStep_Join) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *BeaconState) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -1282,6 +1380,40 @@ func (m *BeaconState) UnmarshalVT(dAtA []byte) error {
 				m.Pending = &KeySharing{}
 			}
 			if err := m.Pending.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Candidates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Candidates = append(m.Candidates, &LedgerMember{})
+			if err := m.Candidates[len(m.Candidates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2253,6 +2385,27 @@ func (m *KeygenStep) UnmarshalVT(dAtA []byte) error {
 				m.TranscriptHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Join", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &KeygenStep_Join{Join: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,9 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 	if err := step.UnmarshalVT(message.GetStep()); err != nil {
 		return nil, fmt.Errorf("decode key generation step: %w", err)
 	}
+	if step.GetJoin() && len(state.GetCandidates()) > 0 {
+		return s.applyJoin(state, message)
+	}
 	sharing := getNewestSharing(state)
 	if step.SessionId != sharing.SessionId {
 		return nil, fmt.Errorf("%w: session_id is %d, expected %d", ErrObsoleteStep, step.SessionId, sharing.SessionId)
@@ -78,7 +81,7 @@ func (s Scheme) applyDeal(state *apiv1.BeaconState, dealerID uint64, deal *apiv1
 			return nil, err
 		}
 	}
-	return &apiv1.BeaconState{Active: state.Active, Pending: pending}, nil
+	return &apiv1.BeaconState{Active: state.Active, Pending: pending, Candidates: state.Candidates}, nil
 }
 
 func (s Scheme) validateDeal(sharing *apiv1.KeySharing, dealerID uint64, deal *apiv1.Deal) error {

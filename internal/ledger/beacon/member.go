@@ -60,6 +60,9 @@ func (m *Member) CreateKeygenMessage(state *apiv1.BeaconState) (*apiv1.KeygenMes
 			delete(m.shares, sessionID)
 		}
 	}
+	if IsCandidate(state, m.id) {
+		return m.signStep(new(apiv1.KeySharing), &apiv1.KeygenStep{Kind: &apiv1.KeygenStep_Join{Join: true}})
+	}
 	sharing := getNewestSharing(state)
 	if isDealExpected(state, m.id) {
 		deal, err := m.createDeal(sharing)

@@ -7,7 +7,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// SetMembers returns the state in which members are to become the share holders. It starts a session unless they
+// SetMembers returns the state in which members, candidates too, are to become the share holders. It starts a session unless they
 // already are the holders of the newest one. A nil state starts the first key generation.
 func SetMembers(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.BeaconState {
 	holders := sortMembers(members)
@@ -16,6 +16,9 @@ func SetMembers(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.
 		next := state.CloneVT()
 		next.Pending.NextHolders = holders
 		return next
+	}
+	if len(state.GetCandidates()) > 0 {
+		state = &apiv1.BeaconState{Active: state.Active, Pending: state.Pending}
 	}
 	if slices.EqualFunc(holders, getNewestSharing(state).GetHolders(), (*apiv1.LedgerMember).EqualVT) {
 		return state
@@ -50,7 +53,7 @@ func ListKeyHolders(state *apiv1.BeaconState) []*apiv1.LedgerMember {
 	return cmp.Or(state.GetActive(), state.GetPending()).GetHolders()
 }
 
-// ListParticipants returns the holders of the newest sharing, then the holders of the active one that are leaving.
+// ListParticipants returns the holders of the newest sharing, the holders of the active one that are leaving, and the candidates.
 // A leaving holder must stay connected until the new key is active, because its share of a round may be needed.
 func ListParticipants(state *apiv1.BeaconState) []*apiv1.LedgerMember {
 	participants := slices.Clip(getNewestSharing(state).GetHolders())
@@ -59,7 +62,7 @@ func ListParticipants(state *apiv1.BeaconState) []*apiv1.LedgerMember {
 			participants = append(participants, holder)
 		}
 	}
-	return participants
+	return append(participants, state.GetCandidates()...)
 }
 
 // IsApproved reports whether a majority of the pending session's holders has approved their shares.
@@ -75,7 +78,7 @@ func RecordSeal(state *apiv1.BeaconState, round uint64) *apiv1.BeaconState {
 	}
 	pending := state.Pending.CloneVT()
 	pending.HandoverRound = round
-	return &apiv1.BeaconState{Active: state.Active, Pending: pending}
+	return &apiv1.BeaconState{Active: state.Active, Pending: pending, Candidates: state.Candidates}
 }
 
 // IsKeyReady reports whether the pending key waits only for the sealed rounds to be revealed. For a proven key, one of
@@ -90,7 +93,7 @@ func ActivateKey(state *apiv1.BeaconState) *apiv1.BeaconState {
 	if !IsKeyReady(state) {
 		return state
 	}
-	next := &apiv1.BeaconState{Active: state.Pending}
+	next := &apiv1.BeaconState{Active: state.Pending, Candidates: state.Candidates}
 	if nextHolders := state.Pending.NextHolders; len(nextHolders) > 0 {
 		return SetMembers(next, nextHolders)
 	}
@@ -100,8 +103,9 @@ func ActivateKey(state *apiv1.BeaconState) *apiv1.BeaconState {
 func startSession(state *apiv1.BeaconState, holders []*apiv1.LedgerMember) *apiv1.BeaconState {
 	newest := getNewestSharing(state)
 	return &apiv1.BeaconState{
-		Active:  state.GetActive(),
-		Pending: &apiv1.KeySharing{SessionId: newest.GetSessionId() + 1, Holders: holders, IsProven: newest.GetIsProven()},
+		Active:     state.GetActive(),
+		Pending:    &apiv1.KeySharing{SessionId: newest.GetSessionId() + 1, Holders: holders, IsProven: newest.GetIsProven()},
+		Candidates: state.GetCandidates(),
 	}
 }
 

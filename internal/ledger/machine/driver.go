@@ -155,7 +155,7 @@ func (d *Driver) pruneRemovedMembers(view View) {
 func (d *Driver) proposeKeygenStep(now protocol.Timestamp, view View, actions *Actions) error {
 	pending := view.BeaconState.GetPending()
 	phase := [2]uint64{pending.GetSessionId(), uint64(len(pending.GetCommitments()))}
-	if d.lastKeygen.isInFlight(phase, now) || d.isNewHolderAbsent(view.BeaconState) {
+	if d.lastKeygen.isInFlight(phase, now) || d.isNewHolderAbsent(view.BeaconState) && !beacon.IsCandidate(view.BeaconState, uint64(d.id)) {
 		return nil
 	}
 	message, err := d.member.CreateKeygenMessage(view.BeaconState)

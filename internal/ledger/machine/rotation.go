@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 )
 
@@ -21,5 +22,18 @@ func (m *Machine) advanceRotation() {
 	for index, checkpoint := range m.unsignedCheckpoints {
 		m.unsignedCheckpoints[index] = checkpoint.CloneVT()
 		m.unsignedCheckpoints[index].PublicKey = beacon.GetPublicKey(m.beaconState)
+	}
+}
+
+// candidateRulesVersion is the first version of the rules in which an added member gets no share before it has joined.
+const candidateRulesVersion = 4
+
+// applyMemberChange follows an accepted change. One that removes a member waits for no join, because the remaining holders
+// alone might be fewer than the approvers meant.
+func (m *Machine) applyMemberChange(change *apiv1.ChangeLedgerMembers) {
+	if m.state.GetRulesVersion() >= candidateRulesVersion && m.beaconState.Active != nil && change.GetAdd() != nil && change.RemoveId == 0 {
+		m.beaconState = beacon.AddCandidate(m.beaconState, change.Add)
+	} else {
+		m.beaconState = beacon.SetMembers(m.beaconState, m.state.GetLedgerMembers())
 	}
 }

@@ -3,7 +3,6 @@ package machine_test
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestMemberThatNeverStartsCostsNoFaultTolerance(t *testing.T) {
@@ -68,11 +66,7 @@ func TestMemberThatNeverStartsCostsNoFaultToleranceAfterLaterAdditions(t *testin
 
 			c.drivers[2] = nil
 			c.advanceTime(2 * time.Second)
-			var violation error
-			if c.countRevealsDuring(testEpochLength) == 0 {
-				violation = errors.New("three of the five started members run, and reveal no round")
-			}
-			expectedfailure.Require(t, "unstarted-member-limits-later-growth", violation, "reveal no round")
+			require.Positive(t, c.countRevealsDuring(testEpochLength), "three of the five started members run")
 		})
 	}
 }

@@ -24,7 +24,7 @@ import (
 
 // runKeygen applies the steps of the given members until they have none left.
 func runKeygen(t *testing.T, ledger *machinestore.Machine, ids ...int) {
-	for range 2 {
+	for range 4 {
 		for _, id := range ids {
 			member := beacon.NewMember(ledger.GetMachine().GetScheme(), protocol.ReplicaID(id), machinetest.DeriveKey("member", id), rand.NewChaCha8([32]byte{byte(id)}))
 			message, err := member.CreateKeygenMessage(ledger.GetMachine().GetBeaconState())
@@ -66,24 +66,28 @@ func encodeBackupAfterAddition(t *testing.T, initial *apiv1.Genesis, runningIDs 
 func TestLineageStartsWithVotersThatCanRunAndSign(t *testing.T) {
 	type ids = []protocol.ReplicaID
 	for name, test := range map[string]struct {
-		runningIDs  []int
-		lostIDs     ids
-		restoringID int
+		rulesVersion uint32
+		runningIDs   []int
+		lostIDs      ids
+		restoringID  int
 		// expectedVoterIDs is nil for a refusal.
 		expectedVoterIDs ids
 		isKeyDiscarded   bool
 	}{
-		"added member never started":           {[]int{1, 2, 3}, nil, 1, ids{1, 2, 3}, false},
-		"added member started":                 {[]int{1, 2, 3, 4}, nil, 4, ids{1, 2, 3, 4}, false},
-		"approved key needs the added member":  {[]int{1, 2, 3}, ids{3}, 1, ids{1, 2, 4}, false},
-		"too few hold the approved key":        {[]int{1, 2, 3, 4}, ids{3, 4}, 1, ids{1, 2}, true},
-		"too few can approve the pending key":  {nil, ids{3, 4}, 1, ids{1, 2}, false},
-		"restore on a member after the backup": {[]int{1, 2, 3, 4}, nil, 5, nil, false},
-		"restore on a member declared lost":    {[]int{1, 2, 3, 4}, ids{1}, 1, nil, false},
+		"added member never started":           {3, []int{1, 2, 3}, nil, 1, ids{1, 2, 3}, false},
+		"added member started":                 {3, []int{1, 2, 3, 4}, nil, 4, ids{1, 2, 3, 4}, false},
+		"approved key needs the added member":  {3, []int{1, 2, 3}, ids{3}, 1, ids{1, 2, 4}, false},
+		"candidate never started":              {4, []int{1, 2, 3}, ids{3}, 1, ids{1, 2}, false},
+		"candidate joined":                     {4, []int{1, 2, 3, 4}, nil, 4, ids{1, 2, 3, 4}, false},
+		"too few hold the approved key":        {3, []int{1, 2, 3, 4}, ids{3, 4}, 1, ids{1, 2}, true},
+		"too few can approve the pending key":  {3, nil, ids{3, 4}, 1, ids{1, 2}, false},
+		"restore on a member after the backup": {3, []int{1, 2, 3, 4}, nil, 5, nil, false},
+		"restore on a member declared lost":    {3, []int{1, 2, 3, 4}, ids{1}, 1, nil, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			initial, fileSystem := machinetest.NewGenesis(3, time.Minute), vfs.NewMem()
+			initial.FormatVersion = test.rulesVersion
 			store, err := storage.Open(fileSystem, "/replica", genesis.GetNetworkID(initial))
 			require.NoError(t, err)
 			defer store.Close()

@@ -1,10 +1,8 @@
 # An unstarted member takes the fault tolerance that later members would add
 
-Status: open
+Status: fixed
 
-Known issue (Ledger and access): An added member that never starts can take the fault tolerance that later members would add.
-
-**Found by** a check of the guide's claim, during the fix of [dead-holder-delays-key-generation](fixed/dead-holder-delays-key-generation.md). Shown with the beacon's drivers in virtual time, not on real processes.
+**Found by** a check of the guide's claim, during the fix of [dead-holder-delays-key-generation](dead-holder-delays-key-generation.md). Shown with the beacon's drivers in virtual time, not on real processes.
 
 **Promise.** An added member that never starts costs no fault tolerance (docs/ledger-administrator.md).
 
@@ -13,13 +11,16 @@ They tolerate one crash, as before the additions, and work while a majority of a
 
 **Cause.** The threshold of a key is a majority of all its holders, and the holders are all the members. The old key needs 2 of 3, and the new one 4 of the 5 that run.
 
-**Workaround.** Start or remove an added member before adding the next.
-
 **Failed attempts.** A further addition left out of the new key every earlier member that held no active key yet. Both cases of the test then passed. But nothing brings such a member back: with two
 members added and only then started, the key had 4 holders of 5, and two crashes stopped the beacon, which today they do not. `TestAnyScheduleEndsWithOneKeyAndAShareForEveryMember` failed too.
 A threshold of half the holders, rounded up, failed `TestRetiredMajorityCannotPredictARound`, and would still need 4 of 7.
 
 **Rejected options.** Refusing an addition while an earlier one is absent makes no state more tolerant, and refuses members that only start in another order.
-Leaving the absent member out of the key needs a new kind of entry for the agreement on who is absent, which every verifier must trace. Neither was built.
 
-**Test.** `TestMemberThatNeverStartsCostsNoFaultToleranceAfterLaterAdditions` in internal/ledger/machine is an expected failure.
+**Fix.** Under rules 4 an added member is a *candidate*: it replicates the log, and belongs to no key. Once it runs, it signs a step that joins it, which starts the session with it.
+That is the way back which the first attempt lacked, and it needs no agreement on who is absent. A verifier traces keys as before.
+
+**What remains.** A change that removes a member makes every member a holder, as before, because the joined ones alone might be fewer than the approvers meant. So a *replacement* that never starts
+still counts toward the threshold of a later, larger key. Undo it before adding another member.
+
+**Test.** `TestMemberThatNeverStartsCostsNoFaultToleranceAfterLaterAdditions` in internal/ledger/machine.
