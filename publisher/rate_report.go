@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
@@ -52,17 +53,18 @@ func (s *stream) measureRate() uint64 {
 	return s.rate.measured
 }
 
-// reportRates gives the ledger the message rates from which it derives relay loads and audit weights. Under rules 2 it
+// reportRates gives the ledger the message rates from which it derives relay loads and audit weights. It
 // also confirms them at intervals, which is how the ledger tells a steady publisher from a stopped one.
 func (p *Publisher) reportRates() {
 	reported, confirmedTick, restoreCount := map[StreamID]uint64{}, 0, 0
+	heartbeatTicks := int(genesis.GetHeartbeatInterval(p.epochLength) / traffic.GetTickInterval(p.epochLength))
 	for tick := range traffic.IterateTicks(p.lifetime, p.epochLength) {
 		if count := p.config.Ledger.GetRestoreCount(); count != restoreCount {
 			restoreCount = count
 			clear(reported)
 		}
 		snapshot, streams := p.view.GetSnapshot(), p.listStreams()
-		isConfirmationDue := snapshot.Status.GetRulesVersion() >= 2 && tick-confirmedTick >= traffic.ConfirmationTicks && len(streams) > 0
+		isConfirmationDue := tick-confirmedTick >= heartbeatTicks && len(streams) > 0
 		// An empty report confirms every stream of the key, including those that another process may have stopped publishing.
 		hasAllStreams := len(streams) == len(snapshot.Routes)
 		rates := map[StreamID]uint64{}

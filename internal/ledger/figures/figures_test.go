@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 const epochLength = 10 * time.Minute
@@ -33,6 +34,27 @@ func (n network) getStream() *apiv1.Stream { return figures.GetStream(n.State, 1
 
 func (n network) getStanding() *apiv1.NetworkStanding {
 	return figures.AssessNetwork(n.State, slices.Values([]protocol.StreamID{1, 2}))
+}
+
+func TestHealthShowsACrashedPublisherWithinAMinuteAndAClosedOneAtOnce(t *testing.T) {
+	n := newNetwork(t, 4, 60_000)
+	updateRun := func(update *apiv1.RunUpdate) {
+		update.StreamId = 1
+		n.MustSubmit(statetest.Publisher, &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{update}})
+	}
+	requireHealthAfter := func(delay time.Duration, expected string) {
+		t.Helper()
+		n.AdvanceTime(delay)
+		require.Equal(t, expected, figures.GetHealthName(n.getStream()))
+	}
+	n.AdvanceTime(30 * time.Second)
+	updateRun(&apiv1.RunUpdate{Start: &apiv1.RunStart{Id: 1, Generation: uint64(wire.GetMinGeneration(n.GetTime().Time()))}})
+	requireHealthAfter(45*time.Second, "healthy")
+	requireHealthAfter(10*time.Second, "no_publisher")
+	n.MustSubmit(statetest.Publisher, &apiv1.ReportPublishRates{})
+	requireHealthAfter(45*time.Second, "healthy")
+	updateRun(&apiv1.RunUpdate{Ends: []*apiv1.EndedRun{{Id: 1, End: &apiv1.RunEnd{}}}})
+	require.Equal(t, "no_publisher", figures.GetHealthName(n.getStream()))
 }
 
 func TestTrafficEndsWithItsPublisherIssuerOrRelays(t *testing.T) {

@@ -52,7 +52,7 @@ func AssessStream(ledger *state.State, id protocol.StreamID) Stream {
 		apiv1.StreamProblem_STREAM_PROBLEM_NO_RELAY:       servingCount == 0,
 		apiv1.StreamProblem_STREAM_PROBLEM_UNFUNDED:       s.RunwayMs == 0,
 		apiv1.StreamProblem_STREAM_PROBLEM_LOW_RUNWAY:     s.RunwayMs > 0 && s.RunwayMs < LowRunwayEpochs*ledger.GetParameters().EpochMs,
-		apiv1.StreamProblem_STREAM_PROBLEM_NO_PUBLISHER:   s.HasReportTimes && !s.IsRateCurrent || s.HasRunEnded,
+		apiv1.StreamProblem_STREAM_PROBLEM_NO_PUBLISHER:   s.HasReportTimes && !s.IsRateCurrent || s.HasRunStopped,
 		apiv1.StreamProblem_STREAM_PROBLEM_NO_ISSUER:      s.HasReportTimes && !s.IsAudienceCurrent,
 		apiv1.StreamProblem_STREAM_PROBLEM_MISSING_RELAYS: servingCount > 0 && servingCount < len(s.Record.RelayIds),
 		apiv1.StreamProblem_STREAM_PROBLEM_UNCONFIRMED:    !s.HasReportTimes,

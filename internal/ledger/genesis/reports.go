@@ -11,6 +11,16 @@ func GetReportLifetime(epochLength time.Duration) time.Duration {
 	return epochLength/ConfirmationsPerEpoch*3/2 + 5*time.Second
 }
 
+// GetHeartbeatInterval returns the longest time between a running publisher's reports: 30 s, but 4 to 20 times an epoch.
+func GetHeartbeatInterval(epochLength time.Duration) time.Duration {
+	return min(max(30*time.Second, epochLength/20), epochLength/ConfirmationsPerEpoch)
+}
+
+// GetHeartbeatTimeout has the margins of GetReportLifetime.
+func GetHeartbeatTimeout(epochLength time.Duration) time.Duration {
+	return GetHeartbeatInterval(epochLength)*3/2 + 5*time.Second
+}
+
 // GetMaxLeaseDuration returns the longest time for which an issuer counts a subscriber that does not renew its ticket.
 func GetMaxLeaseDuration(epochLength time.Duration) time.Duration {
 	return max(3*epochLength, 90*time.Second)

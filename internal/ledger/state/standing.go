@@ -21,8 +21,8 @@ type StreamObservation struct {
 	RateReportedAtMs, AudienceReportedAtMs int64
 	// HasReportTimes is false under rules 1, where no report is known to be current.
 	HasReportTimes, IsRateCurrent, IsAudienceCurrent bool
-	// HasRunEnded means that the last publisher has closed, or was declared dead.
-	HasRunEnded bool
+	// HasRunStopped means that the last publisher has closed, was declared dead, or has missed its heartbeat.
+	HasRunStopped bool
 }
 
 // ObserveStream allocates nothing, so a query can call it for every stream.
@@ -41,7 +41,10 @@ func (s *State) observeTraffic(observed *stream) StreamObservation {
 	result := StreamObservation{Record: observed.Record, HasReportTimes: s.rules.recordsReportTimes}
 	result.RateReportedAtMs, result.AudienceReportedAtMs = s.getConfirmationTimesMs(observed.Record)
 	result.IsRateCurrent, result.IsAudienceCurrent = s.isReportCurrent(result.RateReportedAtMs), s.isReportCurrent(result.AudienceReportedAtMs)
-	result.HasRunEnded = runlog.IsFinished(runlog.GetLastRun(observed.RunLog))
+	if last := runlog.GetLastRun(observed.RunLog); last != nil {
+		timeoutMs := genesis.GetHeartbeatTimeout(protocol.GetEpochLength(s.parameters)).Milliseconds()
+		result.HasRunStopped = runlog.IsFinished(last) || s.header.TimeMs-max(result.RateReportedAtMs, last.StartedAtMs) > timeoutMs
+	}
 	for position, relayID := range observed.Record.RelayIds {
 		holder := lookUp(s.relays, relayID)
 		if holder == nil {
