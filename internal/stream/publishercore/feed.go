@@ -2,6 +2,7 @@ package publishercore
 
 import (
 	"cmp"
+	"sort"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -12,7 +13,7 @@ import (
 const (
 	// maxInFlightBytes bounds what one stream queues on a connection ahead of the publisher's other streams.
 	maxInFlightBytes = 1 << 20
-	// maxReplayBytes bounds the confirmed history for a relay that has none of it, because live batches wait behind it.
+	// maxReplayBytes bounds the confirmed history that a relay gets after it has attached.
 	maxReplayBytes = 8 << 20
 )
 
@@ -51,6 +52,8 @@ type feed struct {
 	supersededUntil protocol.Sequence
 	// resent is the last message that has been sent a second time, to fill a gap.
 	resent protocol.Sequence
+	// backfilledFrom is the first message that the relay has been sent since the last Attach, apart from resent ones.
+	backfilledFrom protocol.Sequence
 	// pinged is the last message for which the relay has been asked for an immediate Ack.
 	pinged protocol.Sequence
 
@@ -159,6 +162,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
 		feed.state, feed.sent, feed.resent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, 0, true
+		feed.backfilledFrom = feed.sent + 1
 		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
 	}
 	if feed.followsRun {
@@ -182,18 +186,39 @@ func (s *Stream) skipEarlierRuns(feed *feed) {
 	}
 }
 
-// getResumePoint returns the message after which sending resumes for a relay at head.
+// getResumePoint returns the message after which sending resumes for a relay at head. An empty relay gets the live batches
+// first, unless no peer could serve its subscribers' backlogs meanwhile.
 func (s *Stream) getResumePoint(head protocol.Sequence) protocol.Sequence {
 	if head > 0 {
 		return head
 	}
-	for _, batch := range s.history.batches {
-		if batch.last > s.confirmation.confirmed || s.history.endOffset-batch.offset <= maxReplayBytes {
-			break
-		}
-		head = batch.last
+	start, confirmed := s.getReplayStart(), s.history.listRange(0, s.confirmation.confirmed)
+	hasHistory := func(peer *feed) bool {
+		return peer.isAttached() && peer.acknowledged >= s.confirmation.confirmed && len(s.history.listRange(start, peer.gapEnd)) == 0
 	}
-	return head
+	if len(confirmed) > 1 && s.countFeeds(hasHistory) > 0 {
+		return confirmed[len(confirmed)-2].last
+	}
+	return start
+}
+
+// getReplayStart returns the last retained message that is confirmed and beyond maxReplayBytes, or 0.
+func (s *Stream) getReplayStart() protocol.Sequence {
+	confirmed := s.history.listRange(0, s.confirmation.confirmed)
+	if count := sort.Search(len(confirmed), func(index int) bool { return s.history.endOffset-confirmed[index].offset <= maxReplayBytes }); count > 0 {
+		return confirmed[count-1].last
+	}
+	return 0
+}
+
+// listBackfill returns about one full batch of the history that precedes the relay's. Its gap_end acknowledges that, so live
+// batches wait behind no more.
+func (s *Stream) listBackfill(feed *feed) []retainedBatch {
+	if feed.gapEnd == 0 || feed.gapEnd >= feed.backfilledFrom || feed.gapEnd > s.confirmation.confirmed || !feed.followsRun {
+		return nil
+	}
+	batches := s.history.listRange(s.getReplayStart(), feed.gapEnd)
+	return batches[sort.Search(len(batches), func(index int) bool { return batches[len(batches)-1].offset-batches[index].offset < wire.MaxBatchSize }):]
 }
 
 func (s *Stream) scheduleFeed(feed *feed) {
@@ -211,7 +236,7 @@ func (s *Stream) hasOutput(feed *feed) bool {
 		return true
 	case !feed.isAttached() || s.phase == phaseStarting:
 		return false
-	case len(s.listGapBatches(feed)) > 0:
+	case len(s.listGapBatches(feed)) > 0, len(s.listBackfill(feed)) > 0:
 		return true
 	case feed.sent < s.history.head:
 		return s.hasWindow(feed) || s.needsPing(feed)
@@ -222,12 +247,7 @@ func (s *Stream) hasOutput(feed *feed) bool {
 
 // listGapBatches returns the unconfirmed batches that the relay may have skipped, and that have not been resent.
 func (s *Stream) listGapBatches(feed *feed) []retainedBatch {
-	after := max(feed.resent, s.confirmation.confirmed)
-	if feed.gapEnd <= after {
-		return nil
-	}
-	batches := s.history.listAfter(after)
-	return batches[:len(batches)-len(s.history.listAfter(feed.gapEnd))]
+	return s.history.listRange(max(feed.resent, s.confirmation.confirmed), feed.gapEnd)
 }
 
 func (s *Stream) hasWindow(feed *feed) bool {
@@ -278,6 +298,13 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	}
 	if feed.sent == s.history.head && feed.needsStatement {
 		buffer, feed.needsStatement = append(buffer, s.ensureStatement()...), false
+	}
+	if batches := s.listBackfill(feed); len(batches) > 0 {
+		for _, batch := range batches {
+			buffer = append(buffer, batch.frame...)
+		}
+		header, _ := batches[0].frame.DecodeHeader() // This publisher has encoded it.
+		feed.backfilledFrom = header.FirstSequence
 	}
 	requests := Requests{Ping: s.needsPing(feed)}
 	if requests.Ping {

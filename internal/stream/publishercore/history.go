@@ -63,6 +63,15 @@ func (h *history) listAfter(sequence protocol.Sequence) []retainedBatch {
 	return h.batches[sort.Search(len(h.batches), func(index int) bool { return h.batches[index].last > sequence }):]
 }
 
+// listRange returns the batches whose last message is in (after, until].
+func (h *history) listRange(after, until protocol.Sequence) []retainedBatch {
+	if until <= after {
+		return nil
+	}
+	batches := h.listAfter(after)
+	return batches[:len(batches)-len(h.listAfter(until))]
+}
+
 func (h *history) getSize() int64 { return h.measureSuffix(h.batches) }
 
 func (h *history) getSizeAfter(sequence protocol.Sequence) int64 {

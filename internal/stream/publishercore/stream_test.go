@@ -287,8 +287,15 @@ func TestRestartedRelayGetsRecentHistory(t *testing.T) {
 	p := w.startPublisher()
 	p.publishConfirmed(newPayloads(1500, 10_000)...)
 	w.restartRelays(0)
+	w.waitUntil(func() bool {
+		return w.relays[0].log.GetGapEnd() != 0 && w.relays[0].log.GetGapEnd() == p.getReplayStart()
+	})
+	require.InEpsilon(t, maxReplayBytes, w.relays[0].log.GetByteCount(), 0.02)
+	require.Equal(t, p.history.batches[len(p.history.batches)-1].frame, w.relays[0].frames[0], "the latest batch comes first")
+
+	w.restartRelays(0, 1, 2, 3, 4)
 	w.waitUntil(func() bool { return w.relays[0].log.GetHead() == p.history.head })
-	require.InEpsilon(t, maxReplayBytes, len(w.readStream(0, 0))*10_000, 0.02)
+	require.InEpsilon(t, maxReplayBytes, len(w.readStream(0, 0))*10_000, 0.02, "without a peer that has the history, it comes in order")
 
 	w.advanceTime(wire.GetRetentionTime(epochLength) + wire.GetHeartbeatInterval(epochLength))
 	require.Zero(t, p.history.getSize())

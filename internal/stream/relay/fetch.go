@@ -41,6 +41,9 @@ func (s *Server) authorizePeer(c *connection, id uint32, key identity.PublicKey)
 	return st, nil
 }
 
+// maxFirstFetchBytes bounds the history that the live batches of an empty peer wait behind.
+const maxFirstFetchBytes = wire.MaxBatchSize
+
 func (s *Server) authorizeFetch(c *connection, key identity.PublicKey, frame wire.Frame) (role, error) {
 	var request apiv1.Fetch
 	if err := frame.DecodeControl(&request); err != nil {
@@ -62,12 +65,16 @@ func (f *fetch) start() error {
 	}
 	st.fetches[f.id] = f
 	st.addFeedLocked(&f.feed)
+	mode := &apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.request.GetAfterSequence()}
+	if mode.AfterSequence == 0 && st.log.GetByteCount() > maxFirstFetchBytes {
+		mode.Start = apiv1.Start_START_LATEST
+	}
 	st.mutex.Unlock()
 	defer f.flush()
 	if f.id.isRange {
 		return f.queueRepair(&apiv1.Repair{AfterSequence: f.request.GetAfterSequence(), UntilSequence: f.request.GetUntilSequence()})
 	}
-	_, err := f.setMode(&apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.request.GetAfterSequence()})
+	_, err := f.setMode(mode)
 	f.frameCount, f.isStalled = 0, false // No SubscribeAck shows the latest Heartbeat or RunEnd, or the status.
 	f.awaitsPublisher = f.request.GetAwaitsPublisher()
 	return err

@@ -35,7 +35,7 @@ func isFrameLate(assigned *route, header wire.Header, now time.Time) bool {
 
 // recordPublisherFrame takes each frame of the publisher link.
 func (s *lateLinkState) recordPublisherFrame(assigned *route, header wire.Header, outcome relaycore.Outcome, now time.Time) {
-	if outcome != relaycore.Superseded && isFrameLate(assigned, header, now) {
+	if outcome != relaycore.Superseded && outcome != relaycore.Filled && isFrameLate(assigned, header, now) {
 		s.lateReceivedAt = now
 	}
 	s.recordFrame(assigned, header, outcome, 0, now)

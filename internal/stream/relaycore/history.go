@@ -30,7 +30,7 @@ type history struct {
 	byteCount int
 	// The first reclaimableCount segments, of reclaimableBytes in all, stay only for Retention.MaxReclaimableBytes.
 	reclaimableCount, reclaimableBytes int
-	// appendedBytes counts the bytes of every batch ever appended.
+	// appendedBytes is the offset of the next batch.
 	appendedBytes int64
 }
 
@@ -41,7 +41,7 @@ type Gap struct{ After, Until protocol.Sequence }
 type segment struct {
 	entries []entry
 	frames  []byte
-	// offset is the size of all earlier batches, evicted ones included.
+	// offset exceeds that of the previous segment by the size of its batches.
 	offset         int64
 	lastReceivedAt protocol.Timestamp
 	hour           payloadkey.Hour
@@ -134,10 +134,19 @@ func (h *history) insertBatch(header wire.Header, frame wire.Frame, now protocol
 	target := &h.segments[index]
 	target.frames, target.lastReceivedAt = append(target.frames, frame...), now
 	target.entries = append(target.entries, entry{header.GetHead(), int32(header.MessageCount), int32(len(target.frames))})
-	for index++; index < len(h.segments); index++ {
-		h.segments[index].offset += int64(len(frame))
+	if index < len(h.segments)/2 { // Only the offsets' differences count, so the fewer ones move.
+		for earlier := range index + 1 {
+			h.segments[earlier].offset -= int64(len(frame))
+		}
+	} else {
+		for later := index + 1; later < len(h.segments); later++ {
+			h.segments[later].offset += int64(len(frame))
+		}
+		h.appendedBytes += int64(len(frame))
 	}
-	h.appendedBytes += int64(len(frame))
+	if index+1 < len(h.segments) && h.segments[index+1].entries[0].getFirst() == header.GetNextSequence() {
+		h.byteCount -= target.releaseSpareBytes()
+	}
 	return target.frames[len(target.frames)-len(frame):]
 }
 

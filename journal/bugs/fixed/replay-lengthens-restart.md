@@ -1,8 +1,6 @@
 # A restarted relay delivers nothing until its history has been replayed, and loses that time's pay
 
-Status: open
-
-Known issue (Honest relays): A restarted relay delivers nothing until its streams have been replayed, up to 8 MiB each, and receipts withhold its pay for that time.
+Status: fixed
 
 **Found by** an independent test of the promises, under random load and faults.
 
@@ -23,4 +21,6 @@ By reading, a replay that outlasts the excused restart of `T/20 + 5 s` also uses
 **Attempt.** With `maxReplayBytes` at 64 KiB the script passed in one run, but the relay's 1,000th live delivery still took 7.5 s, against 3.6 s without earlier messages. That value was not
 tested further. It leaves less history for resumed subscriptions when all of a stream's relays restart.
 
-**Test.** `test/reproductions/run core/replay-lengthens-restart`.
+**Fix.** An empty relay gets the latest batch first, from the publisher or a peer. The publisher then sends the history newest first, 32 KiB for each
+acknowledgement, and the relay fetches what a subscriber needs sooner from its peers. If no attached relay has the history, it still comes in order.
+The same restart then cost no pay, and the 1,000th live delivery took 3.2 s. `TestRestartedRelayGetsRecentHistory` tests both orders.
