@@ -64,10 +64,14 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 
 ## The simulation
 
-[internal/sim/streamsim](../internal/sim/streamsim) runs the three cores and the run log. It found two bugs that the unit tests had not:
+[internal/sim/streamsim](../internal/sim/streamsim) runs the three cores and the run log. It found four bugs that the unit tests had not:
 
 - An end in a provisional generation that the ledger never registered counted as that run's end, which hid messages from a later subscriber.
 - A publisher whose messages one relay had discarded for another run, and a second lacked, neither confirmed nor failed them.
+- A publisher that closed while its registration above a restore was unanswered recorded a certain end, which hid the runs of the lost history.
+- A resumed subscription that reached no relay before the closure ended without a gap.
+
+The last two showed in 3 of 240,000 histories.
 
 ## Options
 

@@ -1145,9 +1145,10 @@ func (x *StreamAck) GetSubscriberCursor() uint64 {
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
 // publisher itself sends what it has and then Close(COMPLETE), so that no cycle of relays claims to be current.
 type Fetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// With 0, a live feed may start at the latest batch.
+	AfterSequence uint64 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// When not 0, there is no live feed: the peer answers as to a Repair of the range, and sends Close(COMPLETE).
 	UntilSequence uint64 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
 	// Keeps the live feed open while the peer hears no publisher. A Status then declares each change, and is stalled unless

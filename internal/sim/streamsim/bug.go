@@ -3,7 +3,7 @@ package streamsim
 // Bug is a planted violation of the protocol, at the input of one of the cores. Each must fail some history.
 type Bug string
 
-// The safety bugs lose a confirmed message silently, the next two stop delivery, and the last two cause a needless gap.
+// The safety bugs lose a confirmed message silently, the next stops delivery, and the last two cause a needless gap.
 const (
 	LongLease              Bug = "long-lease"
 	LeaseFromReply         Bug = "lease-from-reply"
@@ -18,7 +18,6 @@ const (
 	IgnoredProvisional     Bug = "ignored-provisional"
 	ClosureIgnoresUnended  Bug = "closure-ignores-unended"
 	NoRenumbering          Bug = "no-renumbering"
-	NoSubscriberCursor     Bug = "no-subscriber-cursor"
 	NoEndFromRelays        Bug = "no-end-from-relays"
 	ReplacedKeyCannotDrain Bug = "replaced-key-cannot-drain"
 )

@@ -151,9 +151,7 @@ func (r *relay) receiveFrames(source *connection, keyIndex int, frames []wire.Fr
 		}
 	}
 	ack := r.log.NewStreamAck(true)
-	if ack.Stalled = r.isStalled(); r.Bug == NoSubscriberCursor {
-		ack.SubscriberCursor = 0
-	}
+	ack.Stalled = r.isStalled()
 	return ack
 }
 

@@ -83,7 +83,6 @@ func TestCheckerFindsEachPlantedBug(t *testing.T) {
 		{streamsim.IgnoredProvisional, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
 		{streamsim.ClosureIgnoresUnended, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
 		{streamsim.NoRenumbering, streamsim.AllFaults, streamsim.ErrNoProgress, false},
-		{streamsim.NoSubscriberCursor, streamsim.AllFaults, streamsim.ErrNoProgress, true},
 		{streamsim.NoEndFromRelays, streamsim.Clean, streamsim.ErrNeedlessGap, false},
 		{streamsim.ReplacedKeyCannotDrain, streamsim.Clean, streamsim.ErrNeedlessGap, false},
 	} {

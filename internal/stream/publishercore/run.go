@@ -163,6 +163,11 @@ func (s *Stream) updateFlags(now time.Time) {
 	}
 }
 
+// mayFollowOtherRun reports whether the ledger may have registered this run again, above one that no frame accounts for yet.
+func (s *Stream) mayFollowOtherRun() bool {
+	return s.run.isInterrupted && s.run.proposed > s.getGeneration()
+}
+
 // requestEnd omits the open batch, which no relay has.
 func (s *Stream) requestEnd() {
 	r := &s.run
@@ -170,6 +175,9 @@ func (s *Stream) requestEnd() {
 	if s.signer != nil {
 		next := s.signer.GetNextHeader()
 		r.end.LastSequence, r.end.UncertainBefore = uint64(next.Previous), uint64(next.UncertainBefore)
+		if s.mayFollowOtherRun() {
+			r.end.UncertainBefore = uint64(r.proposed)
+		}
 	}
 	if r.isEndRecorded = r.proposed == 0 && s.signer == nil; !r.isEndRecorded {
 		s.requestLedger()

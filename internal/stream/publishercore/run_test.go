@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
@@ -99,6 +100,22 @@ func TestStreamFlowsAgainAfterAShortProvisionalRunInAnOutage(t *testing.T) {
 	require.Equal(t, []string{"<uncertain>", "a", "<uncertain>", "b"}, w.readStream(0, 0))
 	running.isCutOffFromLedger = false
 	require.NoError(t, running.flushMessages())
+}
+
+func TestEndIsUncertainWhileARegistrationAboveARestoreIsUnanswered(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed("a")
+	now := protocol.NewTimestamp(w.now)
+	runlog.RecordRestore(&w.log, now, runlog.DefaultMaxOffline.Milliseconds())
+	p.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: now + 1000, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
+	require.True(t, runlog.StartRun(&w.log, p.GetRunUpdate().GetStart(), now+1000, runlog.DefaultMaxOffline.Milliseconds()))
+
+	p.isCutOffFromLedger = true
+	p.End(w.now, errClosed)
+	require.Equal(t, w.log.Generation, p.GetRunUpdate().GetEnds()[0].GetEnd().GetUncertainBefore())
+	w.waitUntil(p.HasEnded)
+	require.EqualValues(t, w.log.Generation, w.getLatest(0).UncertainBefore)
 }
 
 func TestPublisherThatReachedNothingYieldsToALaterOne(t *testing.T) {

@@ -297,7 +297,11 @@ func (s *Stream) End(now time.Time, cause error) {
 	case phaseStarting:
 		s.Stop(cause)
 	case phaseRunning:
-		s.SealBatch(now)
+		if s.SealBatch(now); s.mayFollowOtherRun() { // Successors and subscribers take the end from the RunEnd too.
+			s.applyLease(now)
+			s.run.provisional = cmp.Or(s.run.provisional, s.run.proposed)
+			s.continueInGeneration(now, s.run.proposed, true)
+		}
 		s.phase, s.stopCause, s.actions.HasProgress = phaseEnding, cause, true
 		s.broadcastStatement(now, s.signer.SignRunEnd(s.config.GetNetworkTime()))
 		s.requestEnd()

@@ -91,6 +91,9 @@ func (s *Subscription) maintainDrain() {
 	if !isComplete && !s.pollDeadline(s.end.progressAt.Add(drainTimeout)) {
 		return
 	}
+	if !s.start.isFixed && s.config.Mode.Start == StartAfter { // A resumed consumer is owed what it has missed.
+		s.fixStart(s.config.Mode.After, wire.Header{})
+	}
 	if s.start.isFixed {
 		s.skipMissing(max(s.order.knownHead, s.order.latest.GetHead(), end.LastSequence))
 		if end.HasEnd {

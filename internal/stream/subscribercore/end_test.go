@@ -73,6 +73,18 @@ func TestEndScenarios(t *testing.T) {
 			m.advance(time.Second)
 			m.requireCompleteEnd()
 		},
+		"closed_stream_that_a_resumed_subscription_never_reached": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			after := m.run.next.Previous
+			m.publishBatches(3, time.Second)
+			for _, relay := range m.relays {
+				relay.setBehavior(behavior{isFrozen: true})
+			}
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: after}})
+			m.sendFinalRoute()
+			m.advance(2 * drainTimeout)
+			require.Equal(t, []Action{{Kind: ActionGap, After: after, Until: m.run.next.Previous}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
+		},
 		"closed_stream_without_a_run": func(_ *testing.T, m *model) {
 			m.latest, m.isPublishing, m.run = wire.Header{}, false, startRun(0, 0, false)
 			m.subscribe(Config{})

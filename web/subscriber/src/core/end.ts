@@ -1,7 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantPast } from "../time.js";
 import { FrameType } from "../wire/frame.js";
-import { getHead } from "../wire/header.js";
+import { emptyHeader, getHead } from "../wire/header.js";
 import { getHigher, maxSequence } from "../wire/sequence.js";
 import type { LastRun } from "./event.js";
 import { ensureFeed } from "./feeds.js";
@@ -9,6 +9,7 @@ import { defaultConnectTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { reportPossibleGap, reportUncertainty, skipMissing } from "./order.js";
 import { closeLink, ensureLink, type RelayState } from "./relays.js";
+import { fixStart } from "./start.js";
 import type { Core } from "./state.js";
 
 /** The time without a new batch or answer after which a closed stream ends. It covers two attempts at a relay. */
@@ -60,6 +61,8 @@ export function maintainDrain(core: Core): boolean {
   const isAtEnd = (end.hasEnd && core.head >= end.lastSequence) || (!core.route.lastRun && hasAllAnswers);
   const isComplete = start.isFixed ? isAtEnd && !order.hasMissing : hasAllAnswers;
   if (!isComplete && !core.pollDeadline(core.end.progressAt + drainTimeout)) return false;
+  // A resumed consumer is owed what it has missed.
+  if (!start.isFixed && core.config.mode.start === Start.AFTER) fixStart(core, core.config.mode.after, emptyHeader);
   if (start.isFixed) {
     skipMissing(core, getHigher(getHigher(order.knownHead, getHead(order.latest)), end.lastSequence));
     if (end.hasEnd) reportUncertainty(core, end.lastSequence, end.uncertainBefore, maxSequence);

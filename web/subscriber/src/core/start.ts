@@ -128,7 +128,7 @@ function startAtLatest(core: Core): void {
 }
 
 /** Starts above head, which proof shows. The earlier runs precede the subscription, unless one of them may still publish. */
-function fixStart(core: Core, head: Sequence, proof: Header): void {
+export function fixStart(core: Core, head: Sequence, proof: Header): void {
   const { order } = core;
   core.start.isFixed = true;
   core.start.fixedAt = core.now;
