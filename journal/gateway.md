@@ -25,7 +25,7 @@ payload and no confirmation, and one bad line ended the feed.
 7. **Each GET is its own watch,** and its cursor is the stream's sequence number, so it survives the gateway. A client that does not empty its queue in 10 s is disconnected.
    The embedded server disconnects slow NATS clients, and never stalls a producer for them.
 8. **Duplicates.** Inbound: a sender's retry after no confirmation, and a durable source's unacknowledged messages after a crash; these get new sequence numbers.
-   Outbound on NATS: about a second after a crash, with the same sequence numbers, which JetStream removes by message ID. Outbound on HTTP: none for one stream.
+   Outbound on NATS: about a second after a crash, with the same sequence numbers; none in the replay. Outbound on HTTP: none for one stream.
 9. **Access.** Without an access token every listener must be on loopback, and requests from web pages (`Origin`, or a foreign `Host`) are refused unless
    their origin is listed. Clients of the embedded server cannot publish to `streamjury.out.>`.
 
@@ -68,6 +68,9 @@ Next: measure on a quiet host; check signatures in batches in the subscriber, si
 ## Known costs
 
 - A wildcard in the watchlist needs the ledger, until issuers can list streams. `Watchlist.listStreamNames` is the one function to replace.
-- Replay is pipelined. If JetStream refuses one message and stores the next, the repeated one is stored out of order; the predecessor header shows it.
+- Replay is pipelined, and at first relied on JetStream's message IDs to drop repeats. When JetStream refused one message and stored the next, the repeated one
+  was stored out of order, and repeats after 2 minutes were stored twice. Now each message names its predecessor in the JetStream stream, and a session skips what
+  is stored, for two lookups for each stream. A chain of expected sequence numbers would not do: a late message of the previous session shifts it by one. The cost
+  is that a message which JetStream always refuses stops the replay of every stream.
 - Each GET has its own subscriptions, and each may queue 4 MiB, so many slow GETs of large watchlists can use much memory for 10 s.
 - A stream whose first message came while the gateway was down, or a URL that is added later, starts with all that relays retain.

@@ -24,11 +24,11 @@ import (
 
 func TestGateway(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page", "crash", "match/1", "tls")
+	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page", "crash", "match/1", "tls", "refused")
 	for name, test := range map[string]func(*testing.T, *network){
 		"HTTP": testHTTP, "NATS": testNATS, "Wildcard": testWildcard, "Takeover": testTakeover, "DurableSource": testDurableSource,
 		"SlowClients": testSlowClients, "Access": testAccess, "WebPages": testWebPages,
-		"Gap": testGap, "ClosedWhileDown": testClosedWhileDown, "TLS": testTLS,
+		"Gap": testGap, "ClosedWhileDown": testClosedWhileDown, "TLS": testTLS, "RefusedReplay": testRefusedReplay,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -219,6 +219,42 @@ func testDurableSource(t *testing.T, n *network) {
 	replay, err := client.OrderedConsumer(t.Context(), "streamjury", jetstream.OrderedConsumerConfig{FilterSubjects: []string{"streamjury.out.durable._.feed.durable"}})
 	require.NoError(t, err)
 	for _, expected := range []string{"1", "2", "3"} {
+		message, err := replay.Next(jetstream.FetchMaxWait(waitTimeout))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(message.Data()))
+	}
+}
+
+func testRefusedReplay(t *testing.T, n *network) {
+	address := n.AllocateAddress()
+	startOwnServer(t, address, t.TempDir())
+	connection := connectNATS(t, address)
+	client, err := jetstream.New(connection)
+	require.NoError(t, err)
+	reader := n.startGateway("refused-reader", "--subscribe", n.getURL("refused", "refused"), "--nats-url", address, "--jetstream-retention", "1h")
+	reader.waitForSubscriptions(t, 1)
+	setSizeLimit := func(limit int32) {
+		stored, err := client.Stream(t.Context(), "streamjury")
+		require.NoError(t, err)
+		config := stored.CachedInfo().Config
+		config.MaxMsgSize = limit
+		_, err = client.UpdateStream(t.Context(), config)
+		require.NoError(t, err)
+	}
+	setSizeLimit(1000)
+	nextMessage := subscribeNATS(t, connection, "streamjury.out.refused._")
+	writer := n.startGateway("refused-writer", "--publish", "refused")
+	payloads := []string{"first", strings.Repeat("x", 2000), "third"}
+	for _, payload := range payloads {
+		requirePost(t, http.StatusOK, writer.httpURL+"refused", payload)
+	}
+	waitUntil(t, "the successor of the refused message is sent", func() bool { return string(nextMessage().Data) == "third" })
+	setSizeLimit(-1)
+	requirePost(t, http.StatusOK, writer.httpURL+"refused", "fourth")
+
+	replay, err := client.OrderedConsumer(t.Context(), "streamjury", jetstream.OrderedConsumerConfig{FilterSubjects: []string{"streamjury.out.refused._"}})
+	require.NoError(t, err)
+	for _, expected := range append(payloads, "fourth") {
 		message, err := replay.Next(jetstream.FetchMaxWait(waitTimeout))
 		require.NoError(t, err)
 		require.Equal(t, expected, string(message.Data()))

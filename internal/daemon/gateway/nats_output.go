@@ -18,8 +18,6 @@ import (
 const (
 	// checkpointInterval bounds the messages that are repeated after a crash.
 	checkpointInterval = time.Second
-	// maxUnstoredMessages may wait for JetStream. It is below the length of the queue at which the server drops messages.
-	maxUnstoredMessages = 4096
 
 	sequenceHeader = "Streamjury-Sequence"
 	previousHeader = "Streamjury-Previous-Sequence"
@@ -43,7 +41,7 @@ type checkpoint struct {
 type outputSession struct {
 	*natsOutput
 	// replay is nil unless JetStream stores the output.
-	replay  jetstream.JetStream
+	replay  *replayWriter
 	streams map[string]*outputStream
 	// reused serves every message that core NATS takes, because PublishMsg keeps none.
 	reused         nats.Msg
@@ -77,12 +75,11 @@ func (n *natsOutput) runSession(ctx context.Context) (err error) {
 	deliveryContext, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
 	if n.NATS.ReplayRetention > 0 {
-		session.replay, err = jetstream.New(n.connection, jetstream.WithPublishAsyncMaxPending(maxUnstoredMessages), jetstream.WithPublishAsyncTimeout(n.Timeout),
-			jetstream.WithPublishAsyncErrHandler(func(_ jetstream.JetStream, _ *nats.Msg, err error) { fail(err) }))
+		session.replay, err = newReplayWriter(ctx, n.connection, n.NATS.getJetStreamName(), n.Timeout, fail)
 		if err != nil {
 			return err
 		}
-		defer session.replay.CleanupPublisher()
+		defer session.replay.client.CleanupPublisher()
 	}
 	resumeCursors := n.file.cursors
 	if resumeCursors == nil { // Only one session may start live, even if it ends before its first checkpoint.
@@ -118,7 +115,7 @@ func (s *outputSession) forwardEvents(ctx, deliveryContext context.Context, even
 	for {
 		select {
 		case next := <-events:
-			if err := s.publishEvent(&next); err != nil {
+			if err := s.publishEvent(deliveryContext, &next); err != nil {
 				return err
 			}
 		case <-ticker.C:
@@ -141,6 +138,8 @@ type outputStream struct {
 	// previous is the header of the next message. It is "0" after a gap, so that a client that misses the gap's event still
 	// sees that it lacks the predecessor.
 	previous string
+	// storedSequence is the last message that earlier sessions stored for replay.
+	storedSequence uint64
 }
 
 func (s *outputSession) formatMessage(stream *outputStream, next *event) *nats.Msg {
@@ -154,7 +153,7 @@ func (s *outputSession) formatMessage(stream *outputStream, next *event) *nats.M
 	sequence, previous := strconv.FormatUint(uint64(next.message.Sequence), 10), stream.previous
 	stream.previous = sequence
 	if s.replay != nil {
-		header := nats.Header{sequenceHeader: {sequence}, previousHeader: {previous}, nats.MsgIdHdr: {stream.subjectPrefix + ":" + sequence}}
+		header := nats.Header{sequenceHeader: {sequence}, previousHeader: {previous}}
 		return &nats.Msg{Subject: subject, Data: next.message.Payload, Header: header}
 	}
 	s.reused.Subject, s.reused.Data = subject, next.message.Payload
@@ -162,10 +161,17 @@ func (s *outputSession) formatMessage(stream *outputStream, next *event) *nats.M
 	return &s.reused
 }
 
-func (s *outputSession) publishEvent(next *event) (err error) {
+func (s *outputSession) publishEvent(ctx context.Context, next *event) (err error) {
 	stream := s.streams[next.streamName]
 	if stream == nil {
-		stream = &outputStream{s.NATS.Prefix + ".out." + encodeStreamName(next.streamName), strconv.FormatUint(uint64(next.previous), 10)}
+		stream = &outputStream{
+			subjectPrefix: s.NATS.Prefix + ".out." + encodeStreamName(next.streamName), previous: strconv.FormatUint(uint64(next.previous), 10),
+		}
+		if s.replay != nil {
+			if stream.storedSequence, err = s.replay.readLastSequence(ctx, stream.subjectPrefix); err != nil {
+				return err
+			}
+		}
 		s.streams[next.streamName] = stream
 	}
 	s.progress.cursors[next.streamName] = next.getCursor()
@@ -178,6 +184,9 @@ func (s *outputSession) publishEvent(next *event) (err error) {
 		return nil
 	}
 	message := s.formatMessage(stream, next)
+	if next.kind == eventMessage && uint64(next.message.Sequence) <= stream.storedSequence {
+		return nil
+	}
 	// After a reconnection this message could overtake those that were lost with the connection.
 	if s.connection.Stats().Reconnects != s.reconnectCount {
 		return errReconnected
@@ -186,7 +195,7 @@ func (s *outputSession) publishEvent(next *event) (err error) {
 		err = s.connection.PublishMsg(message)
 	} else {
 		var future jetstream.PubAckFuture
-		future, err = s.replay.PublishMsgAsync(message, jetstream.WithStallWait(s.Timeout), jetstream.WithRetryAttempts(0))
+		future, err = s.replay.appendMessage(message)
 		s.progress.acknowledgements = append(s.progress.acknowledgements, future)
 	}
 	s.metrics.forwardedEvents.WithLabelValues(string(next.kind)).Inc()
