@@ -46,5 +46,5 @@ releases, isolation, forwarded and late claims, and the other issuers' counts in
 
 - A change of the counter loses the grants that it had not yet reported, until their renewal, and the claims of one of the two counters for that epoch.
 - If a sponsor has more than 1,000 relays, two counters can each win a range, and an account's limit then applies twice in that epoch.
-- Two processes with one `issuer_index` both count, and nothing detects that.
+- Two processes with one `issuer_index` both count. The daemon [detects that](bugs/fixed/second-relay-replica-goes-unnoticed.md).
 - An account's subscriptions of one stream and hour share a primary. They used to be spread over the positions.

@@ -15,8 +15,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of its limit of open files. Raise LimitNOFILE."
 
-  - name: streamjury-publisher
+  - name: streamjury-sponsor
     rules:
+      - alert: SponsorIndexConflict
+        expr: streamjury_sponsor_index_conflict == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.setting }} of {{ $labels.instance }} belongs to another daemon."
       - alert: PublisherUnconfirmed
         expr: streamjury_publish_confirmation_delay_seconds > 30
         labels: {severity: critical}

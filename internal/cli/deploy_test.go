@@ -154,6 +154,20 @@ func TestAlertsAndDashboardUseMetricsThatExist(t *testing.T) {
 	}
 }
 
+func TestEveryAlertHasInstructions(t *testing.T) {
+	listNames := func(path, pattern string) (names []string) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(content), -1) {
+			names = append(names, match[1])
+		}
+		require.NotEmpty(t, names)
+		return names
+	}
+	require.ElementsMatch(t, listNames(deployDirectory+"prometheus/alerts.yml", `- alert: (\w+)`), listNames("../../docs/alerts.md", "`([A-Z][a-z]+[A-Z][a-z]\\w*)`"),
+		"docs/alerts.md needs a row for each alert")
+}
+
 func TestAlertsFireUnderPromtool(t *testing.T) {
 	t.Parallel()
 	promtool, err := exec.LookPath("promtool")

@@ -69,7 +69,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Run serves until ctx ends, and then returns nil.
+// Run serves until ctx ends, and then returns nil. It can return ErrSharedAddress.
 func Run(ctx context.Context, config Config) error {
 	for _, listener := range []net.Listener{config.IssuerListener, config.BrowserListener, config.SentinelListener} {
 		if listener != nil {
@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer gate.Close()
-	daemon := &daemon{config: config, view: sponsorView, gate: gate}
+	daemon := &daemon{instanceID: newInstanceID(config.Now()), config: config, view: sponsorView, gate: gate}
 	daemon.certificate.Store(&certificate)
 	if err := daemon.createServices(ledger, peers); err != nil {
 		return err
@@ -120,9 +120,10 @@ func Run(ctx context.Context, config Config) error {
 }
 
 type daemon struct {
-	config Config
-	view   *view.View
-	gate   *overload.Gate
+	config     Config
+	view       *view.View
+	gate       *overload.Gate
+	instanceID string
 	// certificate carries the endorsement of the service key, once the view has it.
 	certificate atomic.Pointer[tls.Certificate]
 	// Each service is nil without its listener.
@@ -181,7 +182,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 		if d.config.WrapHandler != nil {
 			handler = d.config.WrapHandler(handler)
 		}
-		server := transport.HTTPServer{Handler: handler, TLS: tlsConfig, MaxConnections: maxConnections, Logger: d.config.Logger}
+		server := transport.HTTPServer{Handler: d.answerProbes(handler), TLS: tlsConfig, MaxConnections: maxConnections, Logger: d.config.Logger}
 		group.Go(func() error { return server.Serve(ctx, listener) })
 	}
 	if d.issuer != nil {
@@ -203,6 +204,8 @@ func (d *daemon) runServices(ctx context.Context) error {
 		group.Go(func() error { d.sentinel.Run(ctx); return nil })
 		startServer(d.config.SentinelListener, d.sentinel.NewHandler(), pinnedTLS, auditnode.MaxSentinelConnections)
 	}
+	conflicts := newConflictGauge(d.config.Metrics)
+	group.Go(func() error { return d.checkReplicas(ctx, conflicts) })
 	if d.config.OnReady != nil {
 		d.config.OnReady()
 	}

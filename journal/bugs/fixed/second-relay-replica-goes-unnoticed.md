@@ -12,8 +12,13 @@ Relays and sponsor daemons also took no lock on their data directory.
 If they reach both, the daemon exits; a confirmed one checks no more, so the newer one leaves. Only a foreign ID counts as a replica, so that a flood
 or a proxy that drops connections cannot end a relay. Each directory has a lock file.
 
+A sponsor's daemon asks the registered addresses of its indexes in the same way, again and again, which also finds a forgotten `issuer_index`. Behind one load balancer
+the daemon that started later exits. A wrong index only sets a metric: removing an issuer from the list shifts the others' indexes, and must not stop them.
+
+**Cost.** Eight handshakes for each index and check, which is every five minutes after the first few. The simulator counts their bytes as audit bytes, but not as messages.
+
 **Limits.** Two replicas that start together can both exit, or one can confirm before the other listens. A load balancer that hashes the source address hides
 a replica from half of the checks, and a publisher's connection before the first check confirms the address.
 
 **Tests.** `TestSecondReplicaBehindTheRelaysAddressExits` and `TestSecondReplicaAtAnotherAddressIsUnconfirmedUntilTheRelayMoves` in internal/daemon/relaynode;
-`TestDataDirectoryServesOneDaemonAtATime` in internal/cli.
+`TestNewerReplicaBehindAnIssuersAddressExits` in internal/daemon/sponsornode; `TestDataDirectoryServesOneDaemonAtATime` in internal/cli.
