@@ -40,4 +40,11 @@ Three processes with two cores each, a tenth of the full scale, and a snapshot i
 | Wiped, 19 MB at 1 MB/s, 300 entries a second | Never serves | Serves after 19.2 s, with one transfer |
 | Replay of a full-scale hour with the network's set-up, 52 MB, on four cores | | 6.0 s |
 
-**The price** is that replay is slower than copying: about 1 s for each full-scale epoch, where a copy took 0.06 s.
+## An empty node
+
+Replay is slower than copying: 81 s against 12 s for 72 full-scale epochs, both with compression. An empty node in a ledger of a year would replay for 16 hours, with one copy
+fewer all that time. The members therefore exchange their attestations of the newest [saved state](small-proofs.md#signed-states), and a sender begins with that state once a majority has
+attested it. The receiver verifies it from the genesis, stores the records before it, and compares their root. The saved progress holds the state and the tree of the stored records, so
+any sender continues the copy.
+
+Only an empty node accepts such a state, because those records are on its disk before they are checked. A node that has lagged for a month replays for 80 minutes, or is wiped first.

@@ -42,5 +42,4 @@ its own; its record is the settlement. The jurors' signatures are left out: they
 
 The deals' transcript binds the holders to the key, so the key chain also shows whose attestations count. Each capture pauses the application of entries as a local snapshot does.
 
-**Not built.** A wiped node could start from such a state instead of replaying from the genesis, which takes about 1.1 s for each full-scale epoch, or 16 hours after a year.
-The sender would collect the attestations, the records before the state would need only their root checked, and the saved progress would have to hold a tree without a state.
+An empty node [starts from such a state](catch-up.md#an-empty-node) too.

@@ -27,6 +27,13 @@ func (s *Store) GetRecordCount() uint64 {
 	return s.tree.GetRecordCount()
 }
 
+// GetTree returns a copy of the tree of all records.
+func (s *Store) GetTree() history.Tree {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tree.Clone()
+}
+
 // GetRootHash returns the root of the first recordCount records, after checking it against the current root.
 func (s *Store) GetRootHash(recordCount uint64) (protocol.Hash, error) {
 	s.mutex.Lock()

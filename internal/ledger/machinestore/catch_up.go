@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/proof"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
@@ -23,11 +27,11 @@ const (
 )
 
 // GetHead implements replica.StateMachine.
-func (m *Machine) GetHead() *replica.Head { return getHead(m.machine) }
+func (m *Machine) GetHead() *replica.Head { return getHead(m.machine.GetTree()) }
 
-func getHead(ledger *machine.Machine) *replica.Head {
-	rootHash := ledger.GetRootHash()
-	return &replica.Head{RecordCount: ledger.GetRecordCount(), RootHash: rootHash[:]}
+func getHead(tree *history.Tree) *replica.Head {
+	rootHash := tree.GetRootHash()
+	return &replica.Head{RecordCount: tree.GetRecordCount(), RootHash: rootHash[:]}
 }
 
 // HasPrefix implements replica.StateMachine.
@@ -50,7 +54,7 @@ type catchUp struct {
 	ownStore, progressStore *historystore.Store
 	startErr                error
 
-	// ledger is nil after a failure that may have left it ahead of store.
+	// ledger is ahead of store only at a signed state, until the records before that are copied. It is nil after a failure.
 	ledger *machine.Machine
 	store  *historystore.Store
 	// unsavedBytes and uncompactedBytes count the records since the last saveProgress and the last compaction.
@@ -82,35 +86,60 @@ func (c *catchUp) Open() (_ *replica.Head, err error) {
 		}
 		c.store = c.ownStore
 	}
-	return getHead(c.ledger), nil
+	return getHead(new(c.store.GetTree())), nil
 }
 
 // loadProgress returns nil unless an earlier catchUp has left an intact state that is ahead of the machine's.
 func (c *catchUp) loadProgress() *machine.Machine {
-	ledger, err := readProgress(c.config, c.progressStore)
-	if err != nil || ledger.GetRecordCount() <= c.own.Header.RecordCount || c.progressStore.Rewind(ledger.GetTree()) != nil {
+	ledger, stored, err := readProgress(c.config, c.progressStore)
+	if err != nil || ledger.GetRecordCount() <= c.own.Header.RecordCount || stored.GetRecordCount() < c.own.Header.RecordCount ||
+		c.progressStore.Rewind(&stored) != nil {
 		return nil
 	}
 	return ledger
 }
 
-func readProgress(config Config, store *historystore.Store) (*machine.Machine, error) {
+// readProgress returns the state that saveProgress wrote, and the tree of the records that were stored with it.
+func readProgress(config Config, store *historystore.Store) (_ *machine.Machine, stored history.Tree, _ error) {
 	file, err := store.OpenProgress()
 	if err != nil {
-		return nil, err
+		return nil, stored, err
 	}
 	defer file.Close()
 	reader, err := storage.NewSnapshotReader(file, config.getNetworkID())
 	if err != nil {
-		return nil, err
+		return nil, stored, err
 	}
-	return machine.ReadSnapshot(config.Genesis, config.Curve, bufio.NewReader(reader))
+	content, tree := bufio.NewReader(reader), new(apiv1.MachineSnapshot)
+	ledger, err := machine.ReadSnapshot(config.Genesis, config.Curve, content)
+	if err = errors.Join(err, protodelim.UnmarshalFrom(content, tree)); err != nil {
+		return nil, stored, err
+	}
+	stored, err = history.NewTree(tree.RecordCount, tree.SubtreeHashes)
+	return ledger, stored, err
 }
 
+// UseSignedState serves only an empty machine, because the records before the state are stored before their root is checked.
+func (c *catchUp) UseSignedState(encoded []byte) {
+	signed := new(apiv1.SignedState)
+	if c.own.Header.RecordCount > 0 || signed.UnmarshalVT(encoded) != nil || !signed.KeyChain.GetGenesis().EqualVT(c.config.Genesis) {
+		return
+	}
+	if ledger, err := proof.OpenSignedState(signed); err == nil && ledger.GetRecordCount() > c.ledger.GetRecordCount() {
+		c.ledger = ledger
+	}
+}
+
+func (c *catchUp) isCopying() bool { return c.store.GetRecordCount() < c.ledger.GetRecordCount() }
+
 func (c *catchUp) ReadRecords(source io.Reader, end *replica.Head) error {
-	for c.ledger.GetRecordCount() < end.GetRecordCount() {
-		records, readErr := readRecordBatch(source, c.ledger.GetRecordCount(), end.RecordCount)
-		if err := c.addRecords(records); err != nil {
+	for c.store.GetRecordCount() < end.GetRecordCount() {
+		endIndex, addRecords := end.RecordCount, c.replayRecords
+		if c.isCopying() {
+			endIndex, addRecords = min(endIndex, c.ledger.GetRecordCount()), c.copyRecords
+		}
+		records, readErr := readRecordBatch(source, c.store.GetRecordCount(), endIndex)
+		if err := addRecords(records); err != nil {
 			c.ledger = nil
 			return markSuperseded(err)
 		}
@@ -118,7 +147,7 @@ func (c *catchUp) ReadRecords(source io.Reader, end *replica.Head) error {
 			return fmt.Errorf("%w: %w", replica.ErrBadTransfer, readErr)
 		}
 	}
-	if head := getHead(c.ledger); !head.EqualVT(end) {
+	if head := getHead(c.ledger.GetTree()); !head.EqualVT(end) || c.isCopying() {
 		return fmt.Errorf("%w: it gives %d records with root %x, and the sender has %d with root %x",
 			replica.ErrBadTransfer, head.RecordCount, head.RootHash, end.GetRecordCount(), end.GetRootHash())
 	}
@@ -137,8 +166,8 @@ func readRecordBatch(source io.Reader, startIndex, endIndex uint64) (records [][
 	return records, nil
 }
 
-// addRecords stores only records that have passed every check, because a salvage trusts the surplus of a store.
-func (c *catchUp) addRecords(records [][]byte) error {
+// replayRecords stores only records that have passed every check, because a salvage trusts the surplus of a store.
+func (c *catchUp) replayRecords(records [][]byte) error {
 	hashes, err := c.ledger.ReplayChecked(records, c.own.Header.RecordCount == 0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
@@ -147,6 +176,26 @@ func (c *catchUp) addRecords(records [][]byte) error {
 		if err := c.store.AppendHashed(record, hashes[index]); err != nil {
 			return err
 		}
+	}
+	return c.countRecords(records)
+}
+
+// copyRecords stores records that precede a signed state, whose root then checks them.
+func (c *catchUp) copyRecords(records [][]byte) error {
+	for _, record := range records {
+		if err := c.store.Append(record); err != nil {
+			return err
+		}
+	}
+	if stored := c.store.GetTree(); !c.isCopying() && stored.GetRootHash() != c.ledger.GetRootHash() {
+		return c.Discard()
+	}
+	return c.countRecords(records)
+}
+
+// countRecords compacts the store and saves the progress when they are due.
+func (c *catchUp) countRecords(records [][]byte) error {
+	for _, record := range records {
 		c.unsavedBytes, c.uncompactedBytes = c.unsavedBytes+int64(len(record)), c.uncompactedBytes+int64(len(record))
 	}
 	segmentBytes := c.config.Retention.GetSegmentBytes()
@@ -163,7 +212,14 @@ func (c *catchUp) addRecords(records [][]byte) error {
 func (c *catchUp) saveProgress() error {
 	c.unsavedBytes = 0
 	return c.store.WriteProgress(func(writer io.Writer) error {
-		return storage.EncodeSnapshot(writer, c.config.getNetworkID(), consensus.SnapshotMetadata{}, c.ledger.CaptureSnapshot().Write)
+		return storage.EncodeSnapshot(writer, c.config.getNetworkID(), consensus.SnapshotMetadata{}, func(content io.Writer) error {
+			if err := c.ledger.CaptureSnapshot().Write(content); err != nil {
+				return err
+			}
+			stored := c.store.GetTree()
+			_, err := protodelim.MarshalTo(content, &apiv1.MachineSnapshot{RecordCount: stored.GetRecordCount(), SubtreeHashes: stored.GetSubtreeHashes()})
+			return err
+		})
 	})
 }
 
@@ -179,24 +235,25 @@ func (c *catchUp) ReadFullSnapshot(input io.Reader) error {
 	} else if !isHeld {
 		return c.Discard()
 	}
-	return c.ReadRecords(source, getHead(claimed))
+	return c.ReadRecords(source, getHead(claimed.GetTree()))
 }
 
-// skipHeldRecords reads as many frames, from the first, as the ledger has records, and reports whether they are the same.
+// skipHeldRecords reads as many frames, from the first, as the store has records, and reports whether they are the same.
 func (c *catchUp) skipHeldRecords(source io.Reader) (bool, error) {
 	var skipped history.Tree
-	for skipped.GetRecordCount() < c.ledger.GetRecordCount() {
+	held := c.store.GetTree()
+	for skipped.GetRecordCount() < held.GetRecordCount() {
 		record, err := history.ReadFrame(source, skipped.GetRecordCount())
 		if err != nil {
 			return false, fmt.Errorf("record %d: %w", skipped.GetRecordCount(), err)
 		}
 		skipped.Append(record)
 	}
-	return skipped.GetRootHash() == c.ledger.GetRootHash(), nil
+	return skipped.GetRootHash() == held.GetRootHash(), nil
 }
 
 func (c *catchUp) Discard() error {
-	recordCount := c.ledger.GetRecordCount()
+	recordCount := c.store.GetRecordCount()
 	c.ledger = nil
 	if err := c.store.RemoveProgress(); err != nil {
 		return err

@@ -10,13 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/attestation"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
+	"github.com/streamjury/streamjury/internal/ledger/proof"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
@@ -201,7 +204,7 @@ func TestProgressOnAForkIsDiscarded(t *testing.T) {
 	head, err := catchUp.Open()
 	require.NoError(t, err)
 	var stream bytes.Buffer
-	require.ErrorContains(t, replica.SendRecords(&stream, ledger, head, nil), "another root")
+	require.ErrorContains(t, replica.SendRecords(&stream, ledger, head, nil, nil), "another root")
 	_, err = replica.ReceiveTransfer(&replicapb.Envelope{SendsRecords: true}, &stream, protocol.NetworkID{}, catchUp, nil)
 	require.ErrorIs(t, err, replica.ErrBadTransfer)
 	require.NoError(t, catchUp.Close())
@@ -211,7 +214,7 @@ func TestProgressOnAForkIsDiscarded(t *testing.T) {
 func TestTransferContinuesWhileItGainsOnTheLedger(t *testing.T) {
 	ledger := runLedger(t, vfs.NewMem())
 	roundCounts, callCount := []int{16, 8, 4, 4, 1}, 0
-	require.NoError(t, replica.SendRecords(io.Discard, ledger, openEmptyMachine(t, ledger.Genesis, vfs.NewMem()).GetHead(), func() (replica.TransferEnd, error) {
+	require.NoError(t, replica.SendRecords(io.Discard, ledger, openEmptyMachine(t, ledger.Genesis, vfs.NewMem()).GetHead(), nil, func() (replica.TransferEnd, error) {
 		for range roundCounts[callCount] {
 			ledger.RunRound()
 		}
@@ -219,4 +222,58 @@ func TestTransferContinuesWhileItGainsOnTheLedger(t *testing.T) {
 		return replica.TransferEnd{Head: ledger.GetHead()}, nil
 	}))
 	require.Equal(t, 4, callCount)
+}
+
+// signState runs a round, and returns the state after its seal with the attestation of signer.
+func signState(t *testing.T, ledger *machinetest.Ledger, signer identity.PrivateKey) []byte {
+	ledger.RunRound()
+	atSeal := openEmptyMachine(t, ledger.Genesis, vfs.NewMem()).GetMachine()
+	var records [][]byte
+	require.NoError(t, ledger.GetHistory().ScanRecords(0, ledger.GetHead().RecordCount-1, func(_ uint64, record []byte) error {
+		records = append(records, bytes.Clone(record))
+		return nil
+	}))
+	_, err := atSeal.ReplayChecked(records, true)
+	require.NoError(t, err)
+	signed, summary, err := proof.CompressState(atSeal.CaptureSnapshot())
+	require.NoError(t, err)
+	body, _ := summary.MarshalVT()
+	signed.Attestations = append(signed.Attestations, attestation.Sign(signer, 1, atSeal.GetAttestationScope(), proof.StateKind, body))
+	builder := proof.NewBuilder(ledger.Genesis, ledger.GetHistory(), [][]uint64{{0}})
+	_, err = builder.ProveRound(summary.Round, summary.RecordCount-1)
+	require.NoError(t, err)
+	signed.KeyChain = builder.GetKeyChain()
+	encoded, _ := signed.MarshalVT()
+	return encoded
+}
+
+// A replay would refuse the altered first record at once. Only a copy reaches the signed state's root.
+func TestEmptyMachineCopiesTheRecordsBeforeAStateOnlyIfAMajoritySignedIt(t *testing.T) {
+	for expectedText, signer := range map[string]identity.PrivateKey{"does not begin with": machinetest.DeriveKey("member", 1), "record 0": adminKey} {
+		ledger := runLedger(t, vfs.NewMem())
+		signedState := signState(t, ledger, signer)
+		receiver := openEmptyMachine(t, ledger.Genesis, vfs.NewMem())
+		catchUp, _, _ := startCatchUp(t, receiver, ledger.Machine)
+		frames := bytes.NewBuffer(history.AppendFrame(nil, 0, nil))
+		require.NoError(t, ledger.WriteRecords(frames, 1, ledger.GetHead().RecordCount))
+		catchUp.UseSignedState(signedState)
+		require.ErrorContains(t, catchUp.ReadRecords(frames, ledger.GetHead()), expectedText)
+		require.NoError(t, catchUp.Close())
+		require.Zero(t, runCatchUp(t, receiver, ledger.Machine))
+	}
+}
+
+func TestCopyBeforeASignedStateResumesWithoutThatState(t *testing.T) {
+	ledger, disk := runLedger(t, vfs.NewMem()), vfs.NewCrashableMem()
+	signedState := signState(t, ledger, machinetest.DeriveKey("member", 1))
+	ledger.Submit(adminKey, newTransfer(5))
+	ledger.RunRound()
+	catchUp, _, frames := startCatchUp(t, openEmptyMachine(t, ledger.Genesis, disk), ledger.Machine)
+	catchUp.UseSignedState(signedState)
+	require.ErrorIs(t, catchUp.ReadRecords(io.LimitReader(frames, int64(frames.Len()/2)), ledger.GetHead()), replica.ErrBadTransfer)
+	require.NoError(t, catchUp.Close())
+
+	receiver := openEmptyMachine(t, ledger.Genesis, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.Positive(t, runCatchUp(t, receiver, ledger.Machine))
+	require.EqualValues(t, 5, receiver.GetMachine().GetState().GetBalance(recipientKey))
 }

@@ -69,7 +69,7 @@ func WriteBackupFile(config Config, writer io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, backup.Close()) }()
-	ledger, err := readProgress(backup.config, backup.store)
+	ledger, _, err := readProgress(backup.config, backup.store)
 	if err != nil {
 		return err
 	}

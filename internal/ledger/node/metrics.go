@@ -16,17 +16,18 @@ import (
 const metricPrefix = "streamjury_ledger_"
 
 type metrics struct {
-	factory         promauto.Factory
-	callDurations   *prometheus.HistogramVec
-	callErrors      *prometheus.CounterVec
-	refusals        *prometheus.CounterVec
-	transactions    *prometheus.CounterVec
-	verdicts        *prometheus.CounterVec
-	forgedBatches   *prometheus.CounterVec
-	watchUpdates    prometheus.Counter
-	historyScrubs   prometheus.Counter
-	historyRepairs  prometheus.Counter
-	settlementDelay prometheus.Gauge
+	factory           promauto.Factory
+	callDurations     *prometheus.HistogramVec
+	callErrors        *prometheus.CounterVec
+	refusals          *prometheus.CounterVec
+	transactions      *prometheus.CounterVec
+	verdicts          *prometheus.CounterVec
+	forgedBatches     *prometheus.CounterVec
+	watchUpdates      prometheus.Counter
+	historyScrubs     prometheus.Counter
+	historyRepairs    prometheus.Counter
+	settlementDelay   prometheus.Gauge
+	offeredStateRound prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -48,6 +49,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		watchUpdates:   newCounters("watch_updates_total", "Updates and heartbeats sent to watchers.").WithLabelValues(),
 		historyScrubs:  newCounters("history_scrubs_total", "Complete checks of the stored history.").WithLabelValues(),
 		historyRepairs: newCounters("history_repairs_total", "Damaged parts of the history that were rewritten.").WithLabelValues(),
+		offeredStateRound: factory.NewGauge(prometheus.GaugeOpts{
+			Name: metricPrefix + "signed_state_round", Help: "Round of the newest state, attested by a majority, from which this node starts an empty one.",
+		}),
 		settlementDelay: factory.NewGauge(prometheus.GaugeOpts{
 			Name: metricPrefix + "settlement_delay_seconds", Help: "Time from the last settled epoch's end until the round that settled it.",
 		}),

@@ -45,10 +45,13 @@ func (l *sharedLedger) captureDueState(previousTime protocol.Timestamp) {
 
 // runStateSaver goes on after a failure, because the other nodes save the same states.
 func (s *service) runStateSaver(ctx context.Context) {
+	offer, ticks := &stateOffer{service: s}, time.Tick(stateOfferInterval)
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-ticks:
+			offer.update(ctx)
 		case snapshot := <-s.ledger.dueStates:
 			if err := s.saveState(snapshot); err != nil {
 				s.config.Logger.Error("cannot save the state for 'export --since'", "error", err)
@@ -152,22 +155,32 @@ func (s *service) loadSignedState(ctx context.Context, attestations []*apiv1.Att
 	if err != nil {
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	own, signed := new(apiv1.Attestation), new(apiv1.SignedState)
-	if err := s.readState(summary.TimeMs, own, signed); err != nil {
+	// The builder gets only a summary that this node has made.
+	if own := new(apiv1.Attestation); s.readState(summary.TimeMs, own) != nil || !slices.Equal(own.Body, attestations[0].Body) {
+		return nil, nil, newError(connect.CodeUnavailable, "node %d has not saved that state of time %d", s.id, summary.TimeMs)
+	}
+	chain, err := s.buildProof(ctx, func(builder *proof.Builder) error { return proveStateKey(builder, summary) })
+	if err != nil {
 		return nil, nil, err
 	}
-	if !slices.Equal(own.Body, attestations[0].Body) {
-		return nil, nil, newError(connect.CodeUnavailable, "node %d has saved another state for time %d", s.id, summary.TimeMs)
+	signed, err := s.completeState(summary, attestations, chain)
+	return signed, summary, err
+}
+
+func proveStateKey(builder *proof.Builder, summary *apiv1.StateSummary) error {
+	_, err := builder.ProveRound(summary.Round, summary.RecordCount-1)
+	return err
+}
+
+// completeState reads the saved state of summary, and requires that attestations and chain vouch for it.
+func (s *service) completeState(summary *apiv1.StateSummary, attestations []*apiv1.Attestation, chain *apiv1.KeyChain) (*apiv1.SignedState, error) {
+	signed := new(apiv1.SignedState)
+	if err := s.readState(summary.TimeMs, new(apiv1.Attestation), signed); err != nil {
+		return nil, err
 	}
-	signed.Attestations = attestations
-	if signed.KeyChain, err = s.buildProof(ctx, func(builder *proof.Builder) error {
-		_, err := builder.ProveRound(summary.Round, summary.RecordCount-1)
-		return err
-	}); err != nil {
-		return nil, nil, err
-	}
+	signed.Attestations, signed.KeyChain = attestations, chain
 	if _, err := proof.VerifyStateAttestations(signed); err != nil {
-		return nil, nil, connect.NewError(connect.CodeFailedPrecondition, err)
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return signed, summary, nil
+	return signed, nil
 }

@@ -51,17 +51,20 @@ func findSubject(events *archive.Archive, request *apiv1.GetProofRequest) (*uint
 	return &recordIndex, err
 }
 
-// buildProof returns the key chain of the rounds that build has used.
+// buildProof is runProofBuilder for a caller.
 func (s *service) buildProof(ctx context.Context, build func(*proof.Builder) error) (*apiv1.KeyChain, error) {
-	return queryArchive(ctx, s, func(events *archive.Archive) (*apiv1.KeyChain, error) {
-		sessions, err := events.ListKeySessions()
-		if err != nil {
-			return nil, err
-		}
-		builder := proof.NewBuilder(s.config.Genesis, s.ledger.GetHistory(), sessions)
-		if err = build(builder); errors.Is(err, proof.ErrUnprovable) {
-			err = newError(connect.CodeFailedPrecondition, "%w; verify a whole export instead", err)
-		}
-		return builder.GetKeyChain(), err
-	})
+	return queryArchive(ctx, s, func(*archive.Archive) (*apiv1.KeyChain, error) { return s.runProofBuilder(build) })
+}
+
+// runProofBuilder returns the key chain of the rounds that build has used. The archive must be current.
+func (s *service) runProofBuilder(build func(*proof.Builder) error) (*apiv1.KeyChain, error) {
+	sessions, err := s.ledger.archive.ListKeySessions()
+	if err != nil {
+		return nil, err
+	}
+	builder := proof.NewBuilder(s.config.Genesis, s.ledger.GetHistory(), sessions)
+	if err = build(builder); errors.Is(err, proof.ErrUnprovable) {
+		err = newError(connect.CodeFailedPrecondition, "%w; verify a whole export instead", err)
+	}
+	return builder.GetKeyChain(), err
 }

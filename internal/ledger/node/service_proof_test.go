@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/verifier"
 )
 
@@ -39,4 +42,31 @@ func TestExportStartsAtASavedStateAfterAChangeOfMembers(t *testing.T) {
 		_, err := l.Client.GetProof(l.NewContext(), request)
 		require.ErrorIs(t, err, client.ErrNotFound)
 	}
+}
+
+func TestWipedNodeRecoversWhileItsPeersOfferASignedState(t *testing.T) {
+	registries := map[protocol.ReplicaID]*prometheus.Registry{}
+	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Second, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
+		registries[id] = prometheus.NewRegistry()
+		config.Metrics = registries[id]
+	}})
+	l.Fund(l.account, 70)
+	fundedRound := l.GetStatus().SealedRound
+	l.WipeNode(3)
+	forEachNode(func(id protocol.ReplicaID) {
+		l.WaitUntil("the node offers a state after the transfer", func() bool {
+			families, err := registries[id].Gather()
+			require.NoError(t, err)
+			for _, family := range families {
+				if family.GetName() == "streamjury_ledger_signed_state_round" {
+					return family.Metric[0].Gauge.GetValue() > float64(fundedRound)
+				}
+			}
+			return false
+		})
+	}, 1, 2)
+	l.StartNode(3)
+	l.Fund(l.account, 7)
+	l.requireBalance(77, 3)
+	requireValidExport(t, l.Cluster, 3)
 }

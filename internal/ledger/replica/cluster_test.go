@@ -103,6 +103,8 @@ func (c *listCatchUp) ReadFullSnapshot(source io.Reader) error {
 	return c.ReadRecords(source, nil)
 }
 
+func (c *listCatchUp) UseSignedState([]byte) {}
+
 func (c *listCatchUp) Discard() error { return replica.ErrBadTransfer }
 
 func (m *listMachine) Reset() error { return nil }

@@ -100,6 +100,11 @@ func (r *Replica) receiveEnvelope(envelope *replicapb.Envelope) {
 			r.config.OnDirect(protocol.ReplicaID(envelope.From), body.Direct)
 		}
 		return
+	case *replicapb.Envelope_StateAttestation:
+		if len(body.StateAttestation) <= maxAttestationBytes {
+			r.attestations.Store(envelope.From, body.StateAttestation)
+		}
+		return
 	case *replicapb.Envelope_StateDigest:
 		r.config.OnDigest(protocol.ReplicaID(envelope.From), body.StateDigest)
 		return

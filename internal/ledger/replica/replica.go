@@ -57,6 +57,9 @@ type Replica struct {
 	captures    captureGroup
 	// catchUpMutex is held while a transfer arrives.
 	catchUpMutex sync.Mutex
+	signedState  atomic.Pointer[SignedState]
+	// attestations maps the ID of a peer to its last BroadcastAttestation.
+	attestations sync.Map
 
 	recordedMemberships        *mailbox[*replicapb.Introduction]
 	isMembershipFileUnwritable atomic.Bool

@@ -55,6 +55,8 @@ type StateMachine interface {
 type CatchUp interface {
 	// Open comes first, and returns the records that are held, by the StateMachine or from an earlier CatchUp.
 	Open() (*Head, error)
+	// UseSignedState takes the content of a SignedState, and ignores one that is invalid or of no use.
+	UseSignedState(encoded []byte)
 	// ReadRecords continues with the output of a peer's WriteRecords, up to end.
 	ReadRecords(source io.Reader, end *Head) error
 	// ReadFullSnapshot continues with the records in a snapshot of ScopeFull.

@@ -22,6 +22,9 @@ import (
 // ErrBadTransfer marks a failed transfer whose cause is the peer or the connection, and not this replica's disk.
 var ErrBadTransfer = errors.New("transfer was not received")
 
+// maxStepBytes holds the compressed state of about 60 times the full scale.
+const maxStepBytes = 256 << 20
+
 // Head is the length and the Merkle root of a StateMachine's records.
 type Head = replicapb.StateDigest
 
@@ -35,14 +38,15 @@ type TransferEnd struct {
 func (a *Applier) GetTransferEnd() TransferEnd { return TransferEnd{a.applied, a.machine.GetHead()} }
 
 // SendRecords writes the records after the receiver's head. It continues while it gains on getEnd, so that however long a
-// transfer takes, it ends at a position from which the log continues.
-func SendRecords(writer io.Writer, machine StateMachine, head *Head, getEnd func() (TransferEnd, error)) error {
+// transfer takes, it ends at a position from which the log continues. signed may be nil.
+func SendRecords(writer io.Writer, machine StateMachine, head *Head, signed *SignedState, getEnd func() (TransferEnd, error)) error {
 	if isPrefix, err := machine.HasPrefix(head); err != nil {
 		return err
 	} else if !isPrefix {
 		_, err := protodelim.MarshalTo(writer, &replicapb.TransferStep{IsOtherHistory: true})
 		return errors.Join(fmt.Errorf("the receiver's %d records have another root", head.RecordCount), err)
 	}
+	signedState := signed.loadFor(head)
 	for sentCount, previousLag := head.RecordCount, uint64(math.MaxUint64); ; {
 		end, err := getEnd()
 		if err != nil {
@@ -51,7 +55,7 @@ func SendRecords(writer io.Writer, machine StateMachine, head *Head, getEnd func
 		if end.Head.RecordCount < sentCount {
 			return fmt.Errorf("the receiver has %d records, and this replica has applied %d", sentCount, end.Head.RecordCount)
 		}
-		step, lag := &replicapb.TransferStep{End: end.Head}, end.Head.RecordCount-sentCount
+		step, lag := &replicapb.TransferStep{End: end.Head, SignedState: signedState}, end.Head.RecordCount-sentCount
 		if lag == 0 || lag >= previousLag {
 			step.Position, step.Membership, step.Lineage = end.Metadata.Position.Encode(), end.Metadata.Membership, end.Metadata.Lineage
 		}
@@ -61,7 +65,7 @@ func SendRecords(writer io.Writer, machine StateMachine, head *Head, getEnd func
 		if err := machine.WriteRecords(writer, sentCount, end.Head.RecordCount); err != nil || step.Position != nil {
 			return err
 		}
-		sentCount, previousLag = end.Head.RecordCount, lag
+		sentCount, previousLag, signedState = end.Head.RecordCount, lag, nil
 	}
 }
 
@@ -85,11 +89,14 @@ func ReceiveTransfer(
 func receiveRecords(source *bufio.Reader, catchUp CatchUp) (metadata consensus.SnapshotMetadata, _ error) {
 	for {
 		step := new(replicapb.TransferStep)
-		if err := protodelim.UnmarshalFrom(source, step); err != nil {
+		if err := (protodelim.UnmarshalOptions{MaxSize: maxStepBytes}).UnmarshalFrom(source, step); err != nil {
 			return metadata, fmt.Errorf("%w: %w", ErrBadTransfer, err)
 		}
 		if step.IsOtherHistory {
 			return metadata, catchUp.Discard()
+		}
+		if len(step.SignedState) > 0 {
+			catchUp.UseSignedState(step.SignedState)
 		}
 		if err := catchUp.ReadRecords(source, step.End); err != nil || step.Position != nil {
 			return consensus.SnapshotMetadata{Position: consensus.NewPosition(step.Position), Membership: step.Membership, Lineage: step.Lineage}, err

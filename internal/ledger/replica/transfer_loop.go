@@ -38,7 +38,7 @@ func (r *Replica) sendRecords(ctx context.Context, stream io.ReadWriter) error {
 	if err := protodelim.UnmarshalFrom(bufio.NewReader(stream), head); err != nil {
 		return fmt.Errorf("read the receiver's head: %w", err)
 	}
-	return SendRecords(stream, r.config.StateMachine, head, func() (TransferEnd, error) {
+	return SendRecords(stream, r.config.StateMachine, head, r.signedState.Load(), func() (TransferEnd, error) {
 		return callElsewhere(ctx, r.postApplyJob, r.applier.GetTransferEnd)
 	})
 }

@@ -55,7 +55,7 @@ func (p *process) offerStagedSnapshot(staged consensus.StagedSnapshot, isAccepte
 func (p *process) sendSnapshot(offer *replicapb.Envelope) {
 	if offer.SendsRecords {
 		p.openTransfer(offer, func(head *replica.Head, writer io.Writer) error {
-			return replica.SendRecords(writer, p.machine, head, func() (replica.TransferEnd, error) { return p.applier.GetTransferEnd(), nil })
+			return replica.SendRecords(writer, p.machine, head, nil, func() (replica.TransferEnd, error) { return p.applier.GetTransferEnd(), nil })
 		})
 		return
 	}

@@ -494,6 +494,7 @@ type Envelope struct {
 	//	*Envelope_ReceivingTerm
 	//	*Envelope_ForkEvidence
 	//	*Envelope_StateDigest
+	//	*Envelope_StateAttestation
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With from_incarnation, the sender's Claim. It is 0 from a release without claims.
 	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -673,6 +674,15 @@ func (x *Envelope) GetStateDigest() *StateDigest {
 	return nil
 }
 
+func (x *Envelope) GetStateAttestation() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_StateAttestation); ok {
+			return x.StateAttestation
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -760,6 +770,11 @@ type Envelope_StateDigest struct {
 	StateDigest *StateDigest `protobuf:"bytes,19,opt,name=state_digest,json=stateDigest,proto3,oneof"`
 }
 
+type Envelope_StateAttestation struct {
+	// The sender's word on its newest saved state. Rules 4.
+	StateAttestation []byte `protobuf:"bytes,111,opt,name=state_attestation,json=stateAttestation,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Probe) isEnvelope_Body() {}
@@ -782,6 +797,8 @@ func (*Envelope_ForkEvidence) isEnvelope_Body() {}
 
 func (*Envelope_StateDigest) isEnvelope_Body() {}
 
+func (*Envelope_StateAttestation) isEnvelope_Body() {}
+
 // TransferStep precedes the frames of the records up to end.
 type TransferStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -792,8 +809,10 @@ type TransferStep struct {
 	Lineage    *Lineage    `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Alone: the sender's history does not begin with the recipient's records.
 	IsOtherHistory bool `protobuf:"varint,5,opt,name=is_other_history,json=isOtherHistory,proto3" json:"is_other_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the first step: a state that a majority has attested. The recipient need not replay the records before it.
+	SignedState   []byte `protobuf:"bytes,6,opt,name=signed_state,json=signedState,proto3" json:"signed_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferStep) Reset() {
@@ -859,6 +878,13 @@ func (x *TransferStep) GetIsOtherHistory() bool {
 		return x.IsOtherHistory
 	}
 	return false
+}
+
+func (x *TransferStep) GetSignedState() []byte {
+	if x != nil {
+		return x.SignedState
+	}
+	return nil
 }
 
 // ForkEvidence states that the sender has stopped because its log is a fork.
@@ -1562,7 +1588,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12F\n" +
 	"\x0esnapshot_offer\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.EnvelopeR\rsnapshotOffer\x12G\n" +
-	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\xf7\x06\n" +
+	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\xa6\a\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12)\n" +
@@ -1579,7 +1605,8 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\arefusal\x18\x10 \x01(\v2\x1e.streamjury.replica.v1.RefusalH\x00R\arefusal\x12'\n" +
 	"\x0ereceiving_term\x18\x11 \x01(\x04H\x00R\rreceivingTerm\x12J\n" +
 	"\rfork_evidence\x18\x12 \x01(\v2#.streamjury.replica.v1.ForkEvidenceH\x00R\fforkEvidence\x12G\n" +
-	"\fstate_digest\x18\x13 \x01(\v2\".streamjury.replica.v1.StateDigestH\x00R\vstateDigest\x12\x1e\n" +
+	"\fstate_digest\x18\x13 \x01(\v2\".streamjury.replica.v1.StateDigestH\x00R\vstateDigest\x12-\n" +
+	"\x11state_attestation\x18o \x01(\fH\x00R\x10stateAttestation\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
@@ -1588,7 +1615,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\bis_empty\x18\r \x01(\bR\aisEmpty\x12'\n" +
 	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersion\x12#\n" +
 	"\rsends_records\x18n \x01(\bR\fsendsRecordsB\x06\n" +
-	"\x04body\"\xa8\x02\n" +
+	"\x04body\"\xcb\x02\n" +
 	"\fTransferStep\x124\n" +
 	"\x03end\x18\x01 \x01(\v2\".streamjury.replica.v1.StateDigestR\x03end\x12;\n" +
 	"\bposition\x18\x02 \x01(\v2\x1f.streamjury.replica.v1.PositionR\bposition\x12A\n" +
@@ -1596,7 +1623,8 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2!.streamjury.replica.v1.MembershipR\n" +
 	"membership\x128\n" +
 	"\alineage\x18\x04 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x12(\n" +
-	"\x10is_other_history\x18\x05 \x01(\bR\x0eisOtherHistory\"x\n" +
+	"\x10is_other_history\x18\x05 \x01(\bR\x0eisOtherHistory\x12!\n" +
+	"\fsigned_state\x18\x06 \x01(\fR\vsignedState\"x\n" +
 	"\fForkEvidence\x12=\n" +
 	"\amissing\x18\x01 \x01(\v2#.streamjury.replica.v1.IntroductionR\amissing\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"M\n" +
@@ -1736,6 +1764,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 		(*Envelope_ReceivingTerm)(nil),
 		(*Envelope_ForkEvidence)(nil),
 		(*Envelope_StateDigest)(nil),
+		(*Envelope_StateAttestation)(nil),
 	}
 	file_streamjury_replica_v1_replica_proto_msgTypes[11].OneofWrappers = []any{
 		(*Refusal_OtherLineage)(nil),

@@ -308,6 +308,19 @@ func (m *Envelope_StateDigest) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_StateAttestation) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_StateAttestation)(nil)
+	}
+	r := new(Envelope_StateAttestation)
+	if rhs := m.StateAttestation; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StateAttestation = tmpBytes
+	}
+	return r
+}
+
 func (m *TransferStep) CloneVT() *TransferStep {
 	if m == nil {
 		return (*TransferStep)(nil)
@@ -318,6 +331,11 @@ func (m *TransferStep) CloneVT() *TransferStep {
 	r.Membership = m.Membership.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
 	r.IsOtherHistory = m.IsOtherHistory
+	if rhs := m.SignedState; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SignedState = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1054,6 +1072,23 @@ func (this *Envelope_StateDigest) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
+func (this *Envelope_StateAttestation) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_StateAttestation)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.StateAttestation) != string(that.StateAttestation) {
+		return false
+	}
+	return true
+}
+
 func (this *TransferStep) EqualVT(that *TransferStep) bool {
 	if this == that {
 		return true
@@ -1073,6 +1108,9 @@ func (this *TransferStep) EqualVT(that *TransferStep) bool {
 		return false
 	}
 	if this.IsOtherHistory != that.IsOtherHistory {
+		return false
+	}
+	if string(this.SignedState) != string(that.SignedState) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2115,6 +2153,22 @@ func (m *Envelope_StateDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_StateAttestation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_StateAttestation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.StateAttestation)
+	copy(dAtA[i:], m.StateAttestation)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StateAttestation)))
+	i--
+	dAtA[i] = 0x6
+	i--
+	dAtA[i] = 0xfa
+	return len(dAtA) - i, nil
+}
 func (m *TransferStep) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2144,6 +2198,13 @@ func (m *TransferStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SignedState) > 0 {
+		i -= len(m.SignedState)
+		copy(dAtA[i:], m.SignedState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignedState)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.IsOtherHistory {
 		i--
@@ -3114,6 +3175,16 @@ func (m *Envelope_StateDigest) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Envelope_StateAttestation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.StateAttestation)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *TransferStep) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3138,6 +3209,10 @@ func (m *TransferStep) SizeVT() (n int) {
 	}
 	if m.IsOtherHistory {
 		n += 2
+	}
+	l = len(m.SignedState)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4885,6 +4960,39 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SendsRecords = bool(v != 0)
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateAttestation", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Body = &Envelope_StateAttestation{StateAttestation: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5100,6 +5208,40 @@ func (m *TransferStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOtherHistory = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignedState = append(m.SignedState[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignedState == nil {
+				m.SignedState = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
