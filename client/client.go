@@ -5,6 +5,10 @@
 // among the nodes, with jittered backoff, until one answers or the call's context ends; give it a deadline.
 // Queries are linearizable, and a transaction is applied at most once however often it is resent. A Client
 // takes no answer from a node that lacks what it has already seen, unless an administrator has restored the ledger.
+//
+// So that one lying node cannot mislead it, a Client takes the following only from two members that agree: the result of a
+// transaction, the list of members, a route, a sponsor, a key escrow, run logs, a membership, a settlement and every final
+// error. Any other answer, and the updates of Watch and WatchEvents, are one node's word.
 package client
 
 import (
@@ -17,6 +21,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
@@ -31,7 +37,7 @@ const defaultAttemptTimeout = 3 * time.Second
 type Config struct {
 	Genesis *apiv1.Genesis
 	// Members replaces the genesis members as the first nodes to contact. Its addresses take precedence over those that
-	// the ledger has recorded for the same members.
+	// the ledger has recorded for the same members. If it lists only one or two, the word of either needs no second member.
 	Members []*apiv1.LedgerMember
 	// Key is presented as the TLS client certificate. Backup needs it. A funded key, or a sponsor's, also
 	// has watch slots, export slots and room for large requests that anonymous callers cannot take.
@@ -52,15 +58,21 @@ type Config struct {
 // Client is safe for concurrent use. It connects on first use, and runs nothing while it is idle.
 type Client struct {
 	daemonCalls
+	twoMemberCalls
 	config    Config
 	networkID NetworkID
 	nodes     *nodePool
+	// additionQueries limits learnAddedMembers.
+	additionQueries *rate.Limiter
 	// lifetime ends at Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
 }
 
-type daemonCalls = daemoncalls.Calls
+type (
+	daemonCalls    = daemoncalls.Calls
+	twoMemberCalls = daemoncalls.TwoMemberCalls
+)
 
 // New returns a client for the network that config.Genesis defines.
 func New(config Config) (*Client, error) {
@@ -81,10 +93,11 @@ func New(config Config) (*Client, error) {
 		}
 		certificates = append(certificates, certificate)
 	}
-	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis)}
+	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis), additionQueries: rate.NewLimiter(rate.Every(maxBackoff), 1)}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.nodes = newNodePool(client.lifetime, config, certificates)
 	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin, client.nodes.listStandbyServices)
+	client.twoMemberCalls = daemoncalls.NewTwoMemberCalls(client.watchPair, client.getAuditTarget)
 	members := config.Members
 	if len(members) == 0 {
 		members = config.Genesis.Members
@@ -101,7 +114,11 @@ func New(config Config) (*Client, error) {
 func (c *Client) CloneWithKey(key PrivateKey) (*Client, error) {
 	config := c.config
 	config.Key, config.Members = key, c.Members()
-	return New(config)
+	clone, err := New(config)
+	if err == nil {
+		clone.nodes.trustedMembers = c.nodes.trustedMembers
+	}
+	return clone, err
 }
 
 // Close ends every call and connection.

@@ -49,6 +49,9 @@ func getFinalError(err error) error {
 	if final, isFinal := errors.AsType[finalError](err); isFinal {
 		return final.cause
 	}
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("%w: the ledger node does not implement this call; upgrade the ledger nodes first", ErrInvalidRequest)
+	}
 	answer, isConnectError := errors.AsType[*connect.Error](err)
 	if !isConnectError || !connect.IsWireError(err) {
 		return nil
@@ -57,7 +60,7 @@ func getFinalError(err error) error {
 	case connect.CodeNotFound:
 		return fmt.Errorf("%w: %s", ErrNotFound, answer.Message())
 	case connect.CodeInvalidArgument, connect.CodeUnauthenticated, connect.CodePermissionDenied,
-		connect.CodeFailedPrecondition, connect.CodeOutOfRange, connect.CodeUnimplemented:
+		connect.CodeFailedPrecondition, connect.CodeOutOfRange:
 		return fmt.Errorf("%w: %s", ErrInvalidRequest, answer.Message())
 	}
 	return nil

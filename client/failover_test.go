@@ -206,7 +206,7 @@ func TestCallThatNoNodeImplementsAsksForAnUpgrade(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	earlier, current := fakeNode{hasNoMethods: true}, fakeNode{submit: answerWith(0)}
-	require.NoError(t, getError(submitTransfer(ctx, newClient(t, earlier, earlier, current), 1)))
+	require.NoError(t, getError(submitTransfer(ctx, newClient(t, earlier, current, current), 1)))
 	err := getError(submitTransfer(ctx, newClient(t, earlier, earlier, earlier), 1))
 	require.ErrorIs(t, err, client.ErrInvalidRequest)
 	require.ErrorContains(t, err, "upgrade")
@@ -274,4 +274,20 @@ func TestDownloadLeavesASilentNodeAfterTheAttemptTimeout(t *testing.T) {
 	var output bytes.Buffer
 	require.NoError(t, ledger.Export(ctx, &output))
 	require.Equal(t, "history", output.String())
+}
+
+func TestOneMembersAnswerSufficesOnlyIfItAloneIsConfigured(t *testing.T) {
+	t.Parallel()
+	distrusting := newClient(t, fakeNode{submit: answerWith(0)}, fakeNode{submit: refuse}, fakeNode{submit: refuse})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	err := getError(submitTransfer(ctx, distrusting, 1))
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "node 1 answered, but no second member agreed")
+
+	trusting, err := client.New(client.Config{Genesis: distrusting.Genesis(), Members: distrusting.Members()[:1]})
+	require.NoError(t, err)
+	defer trusting.Close()
+	require.NoError(t, trusting.SetMembers(distrusting.Members()))
+	require.NoError(t, getError(submitTransfer(t.Context(), trusting, 1)))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -33,32 +35,40 @@ type nodeConnection struct {
 	submitter  batchSubmitter
 	// receivedBytes counts what every socket to this node has read.
 	receivedBytes *byteCounter
+	// lastMark is that of the node's last response; nil before the first.
+	lastMark atomic.Pointer[rpc.HistoryMark]
+}
+
+func (n *nodeConnection) isMember(member *apiv1.LedgerMember) bool {
+	return bytes.Equal(n.member.GetNodeKey(), member.GetNodeKey())
 }
 
 // nodePool holds the known ledger nodes in this client's own random order, so that the clients of a failed node
 // spread over all the others.
 type nodePool struct {
 	// lifetime closes every connection when it ends, also one with running calls or to a removed member.
-	lifetime     context.Context
-	dial         transport.DialFunc
-	certificates []tls.Certificate
-	history      *seenHistory
-	now          func() time.Time
+	lifetime       context.Context
+	dial           transport.DialFunc
+	certificates   []tls.Certificate
+	history        *seenHistory
+	now            func() time.Time
+	trustedMembers []*apiv1.LedgerMember
 
 	mutex sync.Mutex
-	// nodes[0] is the node in use.
+	// nodes[0] is the node in use, and nodes[1] confirms its answers.
 	nodes []*nodeConnection
 	// refreshAt is when the member list is next requested.
 	refreshAt     time.Time
 	failoverCount int
-	// watchCount counts the established calls of Watch, whose updates make those requests needless.
+	// watchCount counts the established watches of a view, whose updates make those requests needless.
 	watchCount int
 }
 
 func newNodePool(lifetime context.Context, config Config, certificates []tls.Certificate) *nodePool {
 	return &nodePool{
 		lifetime: lifetime, dial: transport.ResolveDial(config.Dial), certificates: certificates, now: config.Now,
-		history: newSeenHistory(cmp.Or(config.Logger, slog.Default())), refreshAt: time.Now().Add(memberRefreshInterval),
+		trustedMembers: listTrustedMembers(config.Members),
+		history:        newSeenHistory(cmp.Or(config.Logger, slog.Default())), refreshAt: time.Now().Add(memberRefreshInterval),
 	}
 }
 
@@ -97,16 +107,12 @@ func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, e
 		}
 		return countingSocket{socket, receivedBytes}, nil
 	}
-	httpClient := transport.NewHTTPClient(dial, transport.NewClientConfig(key, p.certificates...))
-	return &nodeConnection{
-		member:        member,
-		httpClient:    httpClient,
-		receivedBytes: receivedBytes,
-		getService: sync.OnceValue(func() apiv1connect.LedgerServiceClient {
-			return apiv1connect.NewLedgerServiceClient(markingTransport{httpClient, p},
-				"https://"+member.ApiAddress, rpc.WithCodec(), rpc.WithResponseLimit(rpc.MaxResponseBytes))
-		}),
-	}, nil
+	node := &nodeConnection{member: member, httpClient: transport.NewHTTPClient(dial, transport.NewClientConfig(key, p.certificates...)), receivedBytes: receivedBytes}
+	node.getService = sync.OnceValue(func() apiv1connect.LedgerServiceClient {
+		return apiv1connect.NewLedgerServiceClient(markingTransport{node, p},
+			"https://"+member.ApiAddress, rpc.WithCodec(), rpc.WithResponseLimit(rpc.MaxResponseBytes))
+	})
+	return node, nil
 }
 
 // setMembers keeps the connections and the order of unchanged members.
@@ -164,11 +170,22 @@ func (p *nodePool) describeMembers() rpc.KnownMembers {
 	return known
 }
 
-// getCurrent returns the node in use and the number of nodes.
-func (p *nodePool) getCurrent() (*nodeConnection, int) {
+// selectNode returns the first node that is not the member of excluded, which may be nil. It returns nil if there is none.
+func (p *nodePool) selectNode(excluded *nodeConnection) *nodeConnection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.nodes[0], len(p.nodes)
+	for _, node := range p.nodes {
+		if excluded == nil || !node.isMember(excluded.member) {
+			return node
+		}
+	}
+	return nil
+}
+
+func (p *nodePool) countNodes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.nodes)
 }
 
 // listStandbyServices returns every node but the one in use.
@@ -209,15 +226,17 @@ func (p *nodePool) prefer(id ReplicaID) {
 	}
 }
 
-// failOver moves to the next node, unless a concurrent call has already left failed.
+// failOver makes failed the last node to try.
 func (p *nodePool) failOver(failed *nodeConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.nodes[0] != failed {
-		return
+	index := slices.Index(p.nodes, failed)
+	if index == 0 {
+		p.failoverCount++
 	}
-	p.nodes = append(p.nodes[1:], failed)
-	p.failoverCount++
+	if index >= 0 {
+		p.nodes = append(slices.Delete(p.nodes, index, index+1), failed)
+	}
 }
 
 func (p *nodePool) countWatch(change int) {

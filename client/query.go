@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
@@ -37,9 +38,14 @@ func (c *Client) GetNodeStatusAt(ctx context.Context, id ReplicaID, maxRecordCou
 
 // GetNetwork returns the network's status, parameters and current ledger members, and adopts those members.
 func (c *Client) GetNetwork(ctx context.Context) (*apiv1.Network, error) {
-	network, err := call(ctx, c, service.GetNetwork, &apiv1.GetNetworkRequest{})
+	network, second, err := callTwoMembers(ctx, c, service.GetNetwork, &apiv1.GetNetworkRequest{}, func(a, b *apiv1.Network) bool {
+		return slices.EqualFunc(a.Members, b.Members, (*apiv1.LedgerMember).EqualVT)
+	})
 	if err != nil {
 		return nil, err
+	}
+	if second.Status.GetTimeMs() < network.Status.GetTimeMs() { // A time that the ledger has not reached would make a view look stale.
+		network = second
 	}
 	return network, c.SetMembers(network.Members)
 }
@@ -57,22 +63,22 @@ func (c *Client) GetBalance(ctx context.Context, key PublicKey) (Amount, error) 
 
 // GetSponsor returns the sponsor with the given id.
 func (c *Client) GetSponsor(ctx context.Context, id SponsorID) (*apiv1.Sponsor, error) {
-	return call(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Id{Id: uint32(id)}})
+	return callAgreed(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Id{Id: uint32(id)}})
 }
 
 // GetSponsorByKey returns the sponsor whose own key or service key is key.
 func (c *Client) GetSponsorByKey(ctx context.Context, key PublicKey) (*apiv1.Sponsor, error) {
-	return call(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Key{Key: key.Bytes()}})
+	return callAgreed(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Key{Key: key.Bytes()}})
 }
 
 // GetSponsorByName returns the sponsor with the given name.
 func (c *Client) GetSponsorByName(ctx context.Context, name string) (*apiv1.Sponsor, error) {
-	return call(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Name{Name: name}})
+	return callAgreed(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Name{Name: name}})
 }
 
 // GetKeyEscrow returns the ciphertexts that the sponsor with the given id and its issuers have stored.
 func (c *Client) GetKeyEscrow(ctx context.Context, id SponsorID) (*apiv1.KeyEscrow, error) {
-	return call(ctx, c, service.GetKeyEscrow, &apiv1.GetKeyEscrowRequest{SponsorId: uint32(id)})
+	return callAgreed(ctx, c, service.GetKeyEscrow, &apiv1.GetKeyEscrowRequest{SponsorId: uint32(id)})
 }
 
 // ListSponsors returns one page of sponsors.
@@ -107,7 +113,7 @@ func (c *Client) GetStreamByName(ctx context.Context, sponsorID SponsorID, name 
 
 // GetStreamRoute returns the keys and addresses that serve the stream with the given id.
 func (c *Client) GetStreamRoute(ctx context.Context, id StreamID) (*apiv1.StreamRoute, error) {
-	return call(ctx, c, service.GetStreamRoute, &apiv1.GetStreamRequest{Id: uint32(id)})
+	return callAgreed(ctx, c, service.GetStreamRoute, &apiv1.GetStreamRequest{Id: uint32(id)})
 }
 
 // ListStreams returns one page of streams.
@@ -147,12 +153,12 @@ func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*api
 
 // GetMembership returns the frozen pool that the panels of epoch are drawn from.
 func (c *Client) GetMembership(ctx context.Context, epoch Epoch) (*apiv1.Membership, error) {
-	return call(ctx, c, service.GetMembership, &apiv1.GetMembershipRequest{Epoch: uint64(epoch)})
+	return callAgreed(ctx, c, service.GetMembership, &apiv1.GetMembershipRequest{Epoch: uint64(epoch)})
 }
 
 // GetSettlement returns the outcome of a settled epoch.
 func (c *Client) GetSettlement(ctx context.Context, request *apiv1.GetSettlementRequest) (*apiv1.Settlement, error) {
-	return call(ctx, c, service.GetSettlement, request)
+	return callAgreed(ctx, c, service.GetSettlement, request)
 }
 
 // ListEpochSummaries returns one page of the per-epoch series.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
@@ -46,7 +47,7 @@ func (c *Client) Sign(signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Tr
 	return transaction.Sign(signer, c.networkID, complete), nil
 }
 
-// SubmitSigned returns once signed is synced on a majority and applied. A refusal is a *RejectionError. After
+// SubmitSigned returns once signed is synced on a majority and applied, as two members confirm. A refusal is a *RejectionError. After
 // ErrUnavailable the transaction may or may not be applied; submitting it again before it expires is safe and
 // returns the first result. Concurrent calls share requests, so many goroutines give a high throughput.
 func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*apiv1.Acknowledgement, error) {
@@ -56,12 +57,22 @@ func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*
 	}
 	var acknowledgement *apiv1.Acknowledgement
 	var wasResent, hasPendingCopy bool
-	err := c.retry(ctx, func(current *attempt) (err error) {
+	err := c.retry(ctx, func(current *attempt) error {
 		wasResent = current.failureCount > 0
 		request := &submission{transaction: signed, size: size, timeout: current.timeout}
-		acknowledgement, err = current.node.submit(ctx, c.lifetime, request)
-		hasPendingCopy = hasPendingCopy || err != nil && request.wasSent.Load()
-		return err
+		answer, err := current.node.submit(ctx, c.lifetime, request)
+		if err != nil {
+			hasPendingCopy = hasPendingCopy || request.wasSent.Load()
+			return err
+		}
+		// The second member sees a repeat, and gives the first result without its reason and its record.
+		if current.followsAnswer() && isSameResult(acknowledgement.GetResult(), answer.GetResult()) {
+			return nil
+		}
+		if acknowledgement = answer; c.nodes.isTrusted(current.node) {
+			return nil
+		}
+		return errUnconfirmed
 	})
 	if err != nil {
 		return nil, err
@@ -75,6 +86,10 @@ func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*
 	default:
 		return nil, transaction.GetResultError(result)
 	}
+}
+
+func isSameResult(a, b *apiv1.TransactionResult) bool {
+	return a.GetRejectionCode() == b.GetRejectionCode() && slices.Equal(a.GetIds(), b.GetIds())
 }
 
 // DeriveRequestID maps an application's idempotency key to a TransactionBody.RequestId.

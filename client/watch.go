@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,63 +21,74 @@ func (c *Client) getWatchTimeout() time.Duration {
 // resumes from the last update, so the state never moves backward, and keeps the routes that it has of an interrupted one.
 // Routes share their endpoints and keys, so clone one before modifying it.
 func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle func(*apiv1.WatchUpdate) error) error {
-	request = request.CloneVT()
-	request.AcceptsCompactRoutes = true
-	var assembler rpc.UpdateAssembler
-	var abandonedCount atomic.Int32 // Since the last complete update.
+	cursor := newWatchCursor(request)
+	var abandonedCount atomic.Int32
 	return c.retry(ctx, func(current *attempt) error {
-		request.InterruptedUpdates = assembler.Restart()
-		isEstablished := false
-		defer func() {
-			if isEstablished {
-				c.nodes.countWatch(-1)
-			}
-		}()
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		probeContext, stopProbe := context.WithCancel(ctx)
-		defer stopProbe()
-		go func(watched *nodeConnection) {
-			if int(abandonedCount.Load()) >= len(c.nodes.listNodes())/2 {
-				return // If a majority seems silent, the cause is the client's own link.
-			}
-			if responder := c.findResponsiveNode(probeContext, watched); responder != nil {
-				abandonedCount.Add(1)
-				c.nodes.failOver(watched)
-				c.nodes.prefer(ReplicaID(responder.member.Id))
-				cancel(errStreamSilent)
-			}
-		}(current.node)
-		var malformedErr error
-		err := receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
-			stopProbe()
-			complete, err := assembler.AddPart(part)
-			if complete == nil {
-				if len(part.Routes) > 0 {
-					current.recordProgress()
-				}
-				malformedErr = err
-				return err
-			}
-			abandonedCount.Store(0)
-			current.recordProgress()
-			request.KnownVersion, request.KnownTimeMs = complete.Version, complete.Status.GetTimeMs()
-			if len(complete.Members) > 0 {
-				if err := c.SetMembers(complete.Members); err != nil {
+		return c.watchNode(ctx, current, cursor, &abandonedCount, func(update *apiv1.WatchUpdate) error {
+			if len(update.Members) > 0 && c.nodes.isTrusted(current.node) {
+				if err := c.SetMembers(update.Members); err != nil {
 					return err
 				}
 			}
-			if !isEstablished {
-				isEstablished = true
-				c.nodes.countWatch(1)
-			}
-			return handle(complete)
+			c.refreshMembersWhenDue()
+			return handle(update)
 		})
-		if malformedErr != nil {
-			assembler = rpc.UpdateAssembler{}
-		}
-		return cmp.Or(malformedErr, err) // err would be final, but another node may be intact.
 	})
+}
+
+// watchCursor is what a watch keeps from one connection to the next.
+type watchCursor struct {
+	request   *apiv1.WatchRequest
+	assembler rpc.UpdateAssembler
+	// hasPartialProgress is true if the last connection ended inside an update, after some of its routes.
+	hasPartialProgress bool
+}
+
+func newWatchCursor(request *apiv1.WatchRequest) *watchCursor {
+	cursor := &watchCursor{request: request.CloneVT()}
+	cursor.request.AcceptsCompactRoutes = true
+	return cursor
+}
+
+// watchNode runs one attempt of a watch. abandonedCount counts the nodes that it has left as silent since its last update.
+func (c *Client) watchNode(ctx context.Context, current *attempt, cursor *watchCursor, abandonedCount *atomic.Int32, handle func(*apiv1.WatchUpdate) error) error {
+	cursor.request.InterruptedUpdates, cursor.hasPartialProgress = cursor.assembler.Restart(), false
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	probeContext, stopProbe := context.WithCancel(ctx)
+	defer stopProbe()
+	go func(watched *nodeConnection) {
+		if int(abandonedCount.Load()) >= c.nodes.countNodes()/2 {
+			return // If a majority seems silent, the cause is the client's own link.
+		}
+		if responder := c.findResponsiveNode(probeContext, watched); responder != nil {
+			abandonedCount.Add(1)
+			c.nodes.failOver(watched)
+			c.nodes.prefer(ReplicaID(responder.member.Id))
+			cancel(errStreamSilent)
+		}
+	}(current.node)
+	var malformedErr error
+	err := receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, cursor.request, func(part *apiv1.WatchUpdate) error {
+		stopProbe()
+		complete, err := cursor.assembler.AddPart(part)
+		if complete == nil {
+			if len(part.Routes) > 0 {
+				current.recordProgress()
+				cursor.hasPartialProgress = true
+			}
+			malformedErr = err
+			return err
+		}
+		abandonedCount.Store(0)
+		current.recordProgress()
+		cursor.request.KnownVersion, cursor.request.KnownTimeMs, cursor.hasPartialProgress = complete.Version, complete.Status.GetTimeMs(), false
+		return handle(complete)
+	})
+	if malformedErr != nil {
+		cursor.assembler, cursor.hasPartialProgress = rpc.UpdateAssembler{}, false
+	}
+	return cmp.Or(malformedErr, err) // err would be final, but another node may be intact.
 }
 
 // WatchEvents passes handle each event from request.FirstSequence on, with its sequence number, in order and exactly
@@ -87,9 +97,13 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 // the watch with ErrHistoryChanged.
 func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequest, handle func(sequence uint64, event *apiv1.Event) error) error {
 	request = request.CloneVT()
-	getFirstRestoreCount := sync.OnceValue(c.nodes.history.getRestoreCount)
-	isRestored := func() bool { return getFirstRestoreCount() != c.nodes.history.getRestoreCount() }
+	var firstMark *rpc.HistoryMark
 	return c.retry(ctx, func(current *attempt) error {
+		isRestored := func() bool {
+			mark := current.node.lastMark.Load()
+			firstMark = cmp.Or(firstMark, mark)
+			return mark != nil && mark.LineageStartedAt > firstMark.LineageStartedAt
+		}
 		err := receiveStream(ctx, c, current, c.getWatchTimeout(), service.WatchEvents, request, func(response *apiv1.WatchEventsResponse) error {
 			if isRestored() {
 				return ErrHistoryChanged

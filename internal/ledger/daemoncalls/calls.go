@@ -10,7 +10,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // RetryLimits lowers a client's own limits. A field of 0 changes nothing.
@@ -38,13 +37,4 @@ func New(parameters *apiv1.Parameters, failover Failover, listStandbyNodes func(
 		failover: failover, listStandbyNodes: listStandbyNodes, nodeStartTimes: new(sync.Map),
 		presenceInterval: genesis.GetPresenceInterval(parameters), presenceGrace: genesis.GetPresenceGrace(parameters),
 	}
-}
-
-// GetAuditTarget returns the streams and traffic that a relay owes.
-func (c Calls) GetAuditTarget(ctx context.Context, id protocol.RelayID) (target *apiv1.AuditTarget, err error) {
-	err = c.failover(ctx, RetryLimits{}, func(ctx context.Context, node apiv1connect.LedgerServiceClient) error {
-		target, err = node.GetAuditTarget(ctx, &apiv1.GetAuditTargetRequest{RelayId: uint32(id)})
-		return err
-	})
-	return target, err
 }

@@ -34,6 +34,7 @@ func (m *Machine) CaptureSnapshot() Snapshot {
 		UnsignedCheckpoints: m.unsignedCheckpoints,
 		SignedCheckpoint:    m.signedCheckpoint,
 		Lineages:            m.lineages,
+		MemberAdditions:     m.memberAdditions,
 	}}
 }
 
@@ -77,5 +78,6 @@ func ReadSnapshot(genesis *apiv1.Genesis, curve beacon.Curve, reader *bufio.Read
 		unsignedCheckpoints: snapshot.UnsignedCheckpoints,
 		signedCheckpoint:    snapshot.SignedCheckpoint,
 		lineages:            snapshot.Lineages,
+		memberAdditions:     snapshot.MemberAdditions,
 	}, nil
 }

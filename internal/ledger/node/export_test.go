@@ -2,14 +2,16 @@ package node
 
 import (
 	"context"
+	"net/http"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 )
 
-// RunWithReplica is Run, and passes the node's replica to onStart, so that a test can propose any entry as that member.
-func RunWithReplica(ctx context.Context, config Config, onStart func(*replica.Replica)) error {
-	return runService(config, func(api *service) error {
-		onStart(api.replica)
-		return serve(ctx, api)
+// RunModified is Run, after modify has received the node's replica and has wrapped the handler of its API. A test can then
+// propose any entry, and give any answer, as that member.
+func RunModified(ctx context.Context, config Config, modify func(*replica.Replica, http.Handler) http.Handler) error {
+	return runService(config, func(api *service, listening *server) error {
+		listening.http.Handler = modify(api.replica, listening.http.Handler)
+		return serve(ctx, api, listening)
 	})
 }

@@ -419,6 +419,7 @@ func TestOneDirectoryRestoresALedgerThatLostMostHostsAndKeys(t *testing.T) {
 	l.requireBalance(70, 1)
 	forEachNode(l.WipeNode, 2, 3)
 	l.restoreBackup(l.salvageNode(1), []protocol.ReplicaID{2, 3}, 1)
+	l.Client = newDirectClient(l.Cluster, 1) // No second member can confirm an answer.
 	for _, lostID := range []protocol.ReplicaID{2, 3} {
 		l.requireBalance(70, l.ReplaceMember(lostID))
 	}

@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +27,8 @@ type lyingNetwork struct {
 	*network
 	liarID protocol.ReplicaID
 	liar   *replica.Replica
+	// lyingHandler, unless nil, replaces the API of the liar.
+	lyingHandler *atomic.Pointer[http.HandlerFunc]
 }
 
 // runWithEachLiar calls test with a lying follower and with a lying leader.
@@ -32,13 +36,27 @@ func runWithEachLiar(t *testing.T, test func(*testing.T, *lyingNetwork)) {
 	for role, offset := range map[string]protocol.ReplicaID{"leader": 0, "follower": 1} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			var replicas sync.Map
+			type modifiedNode struct {
+				log     *replica.Replica
+				handler atomic.Pointer[http.HandlerFunc]
+			}
+			var nodes sync.Map
 			n := &lyingNetwork{network: startNetwork(t, ledgertest.Config{NodeCount: 3, RunNode: func(ctx context.Context, config node.Config) error {
-				return node.RunWithReplica(ctx, config, func(log *replica.Replica) { replicas.Store(config.Key.Public(), log) })
+				return node.RunModified(ctx, config, func(log *replica.Replica, honest http.Handler) http.Handler {
+					modified := &modifiedNode{log: log}
+					nodes.Store(config.Key.Public(), modified)
+					return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+						if lying := modified.handler.Load(); lying != nil {
+							lying.ServeHTTP(writer, request)
+						} else {
+							honest.ServeHTTP(writer, request)
+						}
+					})
+				})
 			}})}
 			n.liarID = (n.WaitForLeader()-1+offset)%3 + 1
-			log, _ := replicas.Load(n.GetNodeKey(n.liarID).Public())
-			n.liar = log.(*replica.Replica)
+			liar, _ := nodes.Load(n.GetNodeKey(n.liarID).Public())
+			n.liar, n.lyingHandler = liar.(*modifiedNode).log, &liar.(*modifiedNode).handler
 			test(t, n)
 		})
 	}

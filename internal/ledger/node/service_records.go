@@ -26,6 +26,7 @@ func (s *service) GetNetwork(ctx context.Context, _ *apiv1.GetNetworkRequest) (*
 			Name:            ledger.GetGenesis().Name,
 			BeaconPublicKey: beacon.GetPublicKey(s.ledger.GetMachine().GetBeaconState()),
 			Lineages:        s.ledger.GetMachine().ListLineages(),
+			MemberAdditions: s.ledger.GetMachine().ListMemberAdditions(),
 		}, nil
 	})
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// HistoryHeader carries a HistoryMark. A response states the node's, and a request the newest that its client has seen.
+// HistoryHeader carries a HistoryMark. A response states the node's, and a request the newest ones that its client has
+// seen, each from another member.
 const HistoryHeader = "Streamjury-History-V1"
+
+// MaxHistoryMarks is the number of values of HistoryHeader that a node reads.
+const MaxHistoryMarks = 2
 
 // HistoryMark is a point in the history. A node that lacks it has been forked or rolled back.
 type HistoryMark struct {

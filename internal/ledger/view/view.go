@@ -1,7 +1,7 @@
 // Package view keeps a local copy of the part of the ledger that one relay, sponsor or publisher needs.
 //
-// The copy follows a watch that fails over among the ledger nodes, and it is saved to disk, so that a process that
-// restarts while the whole ledger is down still knows its routes. A view may be late; it is never wrong.
+// The copy follows what two ledger members both show, and it is saved to disk, so that a process that
+// restarts while the whole ledger is down still knows its routes. A view may be late; it is never wrong, unless two members lie.
 //
 //	for snapshot := range ledgerView.Follow(ctx) {
 //		changed, removed := snapshot.DiffRoutes(previous)
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,8 +63,10 @@ type View struct {
 	snapshot atomic.Pointer[Snapshot]
 	// updateMutex serializes the writers of snapshot.
 	updateMutex sync.Mutex
-	streamList  atomic.Pointer[StreamList]
-	// contactedAt is when the last update arrived; nil before the first.
+	// hasAdoptedMembers is true once the client has the members of an agreed state.
+	hasAdoptedMembers bool
+	streamList        atomic.Pointer[StreamList]
+	// contactedAt is when the earlier update of the last agreement arrived; nil before the first.
 	contactedAt atomic.Pointer[time.Time]
 	// queriedRound is the sealed round that the last query of the ledger's time returned.
 	queriedRound atomic.Uint64
@@ -105,33 +108,39 @@ func (v *View) Run(ctx context.Context) error {
 	if v.config.Filter.GetRelayNodeKey() != nil {
 		tasks.Go(func() { v.sendKeepAlives(taskContext) })
 	}
-	known := v.GetSnapshot()
-	request := &apiv1.WatchRequest{Filter: v.config.Filter, KnownVersion: known.Version, KnownTimeMs: known.Status.GetTimeMs()}
-	if key := v.config.Filter.GetSponsorKey(); key != nil && !known.HasSponsorKey(key) {
-		request.KnownVersion = 0 // The cache was selected by another key.
-	}
 	var isQuerying atomic.Bool
-	err := v.config.Client.Watch(ctx, request, func(update *apiv1.WatchUpdate) error {
-		now := time.Now()
-		v.contactedAt.Store(&now)
-		if ledgerTime := protocol.Timestamp(update.GetStatus().GetTimeMs()); ledgerTime != 0 && v.synchronizeClock(ledgerTime) && !isQuerying.Swap(true) {
+	sources := &agreement{view: v, onClock: func(ledgerTime protocol.Timestamp) {
+		if v.synchronizeClock(ledgerTime) && !isQuerying.Swap(true) {
 			tasks.Go(func() {
 				defer isQuerying.Store(false)
 				v.queryLedgerTime(taskContext)
 			})
 		}
-		if v.publishUpdate(update) {
-			select {
-			case v.cacheStale <- struct{}{}:
-			default:
-			}
-		}
-		return nil
-	})
+	}}
+	err := v.config.Client.WatchPair(ctx, sources.openSource)
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The end of ctx is the regular shutdown.
 	}
 	return err
+}
+
+// publishAgreed takes the states of two members that have the same records. The earlier one arrived at receivedAt.
+func (v *View) publishAgreed(first, second *Snapshot, receivedAt time.Time) {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	v.contactedAt.Store(&receivedAt)
+	if len(first.Members) > 0 && (!v.hasAdoptedMembers || !slices.EqualFunc(first.Members, v.GetSnapshot().Members, (*apiv1.LedgerMember).EqualVT)) {
+		if err := v.config.Client.SetMembers(first.Members); err != nil {
+			v.config.Logger.Error("cannot use the ledger's members", "error", err)
+		}
+		v.hasAdoptedMembers = true
+	}
+	if v.publishUpdateLocked(v.GetSnapshot().newAgreedUpdate(first, second, v.config.Filter)) {
+		select {
+		case v.cacheStale <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (v *View) publishUpdate(update *apiv1.WatchUpdate) (recordsChanged bool) {
@@ -183,7 +192,7 @@ func (v *View) WaitUntilReady(ctx context.Context) (*Snapshot, error) {
 	return v.WaitUntil(ctx, func(*Snapshot) bool { return true })
 }
 
-// IsConnected reports whether a node that is in contact with a majority sent its latest heartbeat on time.
+// IsConnected reports whether the watched members agree, and sent their latest heartbeats on time.
 func (v *View) IsConnected() bool {
 	contactedAt := v.contactedAt.Load()
 	return contactedAt != nil && time.Since(*contactedAt) < 2*rpc.GetHeartbeatInterval(v.GetSnapshot().Parameters)

@@ -36,6 +36,7 @@ type model struct {
 
 	accounts accountModel
 	court    courtModel
+	watch    watchModel
 	beacon   beaconModel
 }
 
@@ -58,7 +59,7 @@ func newModel(w *world, lineageID uint64) *model {
 	w.requireNoError(err)
 	m := &model{
 		world: w, lineageID: lineageID, reference: reference, leaderByTerm: map[uint64]*process{}, commands: map[string]*commandRecord{},
-		candidacies: map[candidacy]consensus.Position{}, accounts: newAccountModel(w), court: newCourtModel(),
+		candidacies: map[candidacy]consensus.Position{}, accounts: newAccountModel(w), court: newCourtModel(), watch: newWatchModel(),
 	}
 	m.appendEntry(0, nil)
 	return m
@@ -117,6 +118,7 @@ func (m *model) checkApplied(entry machine.Entry, applied machine.Applied) {
 	} else if applied.Ignored == nil {
 		m.checkBeaconEntry(entry.Message)
 	}
+	m.checkWatchedRecords(applied.Changes)
 	for _, event := range applied.Events {
 		if settlement := event.GetEpochSettled(); settlement != nil {
 			m.checkSettlement(settlement)
