@@ -81,3 +81,20 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestVerifiedTransactionVouchesForNoVariant(t *testing.T) {
+	network, body := protocol.NetworkID{1}, transaction.NewBody(&apiv1.Transfer{Amount: 1})
+	body.RequestId = transaction.NewRequestID()
+	valid := transaction.Sign(identity.GenerateKey(), network, body)
+	otherBody, otherSigner, otherSignature := valid.CloneVT(), valid.CloneVT(), valid.CloneVT()
+	otherBody.Body[len(otherBody.Body)-1]++
+	otherSigner.SignerKey, otherSignature.Signature[0] = identity.GenerateKey().Public().Bytes(), ^valid.Signature[0]
+	for range 2 {
+		_, errs := transaction.CheckBatch(network, []*apiv1.Transaction{otherBody, valid, otherSigner, otherSignature})
+		require.NoError(t, errs[1])
+		_, otherNetworkErrs := transaction.CheckBatch(protocol.NetworkID{2}, []*apiv1.Transaction{valid})
+		for _, err := range []error{errs[0], errs[2], errs[3], otherNetworkErrs[0]} {
+			require.ErrorContains(t, err, "signature does not verify")
+		}
+	}
+}
