@@ -38,8 +38,12 @@ func (m *Machine) Salvage(store *storage.Store, logger *slog.Logger, backup io.W
 		err = m.replayRecord(record)
 		return err == nil
 	})
-	if err = errors.Join(err, m.Verify(), m.machine.GetView().IgnoredReveal); err != nil {
+	if err = errors.Join(err, m.Verify()); err != nil {
 		return err
+	}
+	// It is no error, because one lying member could then keep every directory from being salvaged.
+	if reason := m.machine.GetView().IgnoredReveal; reason != nil {
+		logger.Warn("the log ends with a reveal that does not sign this history; restore with the other members' salvages too", "error", reason)
 	}
 	if m.machine.GetRecordCount() == 0 {
 		return errors.New("the data directory holds no history")

@@ -56,7 +56,7 @@ func newFaultInjector(w *world) *faultInjector {
 	for _, fault := range []func(){
 		f.crashOneNode, f.crashSeveralNodes, f.cutAllPower, f.pauseNode, f.failDisk, f.damageOneDisk, f.damageOneDisk,
 		f.damageDisksAndCrashLeader, f.pairFormerLeaderWithDamagedNodes, f.partitionNetwork, f.partitionNetwork, f.jumpClock, f.changeMembers,
-		f.restoreLedger, f.cloneNode, f.resumeSupersededOriginal, f.damageOldHistory, f.stepAllClocks, f.downgradeNode,
+		f.restoreLedger, f.cloneNode, f.resumeSupersededOriginal, f.damageOldHistory, f.stepAllClocks, f.downgradeNode, f.forgeEntries,
 	} {
 		if w.drawChance(0.7) {
 			f.enabled = append(f.enabled, fault)

@@ -50,6 +50,7 @@ type modelEntry struct {
 // commandRecord counts what happened to equal commands.
 type commandRecord struct {
 	proposedCount, acknowledgedCount int
+	isForged                         bool
 	// results has an element for each application.
 	results []*apiv1.TransactionResult
 }
@@ -104,7 +105,11 @@ func (m *model) observeEntry(p *process, index uint64, commands [][]byte) {
 		m.world.requireNoError(err)
 		applied := m.reference.Apply(command)
 		record.results = append(record.results, applied.Result)
-		m.checkApplied(entry, applied)
+		if !record.isForged {
+			m.checkApplied(entry, applied)
+		} else if applied.Record != nil {
+			m.world.fail("forgery", "entry %d records the forged {%v}", index, entry.Message)
+		}
 	}
 	m.world.counts["entry"]++
 	m.appendEntry(index, commands)

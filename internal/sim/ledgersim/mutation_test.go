@@ -124,6 +124,13 @@ var mutations = []mutation{
 		"jury ignores the beacon", "sortition/sortition.go",
 		"randomness[:]...)", "make([]byte, len(randomness))...)", "jury",
 	},
+	{"transactions are not verified", "machine/proposal.go", "verifier.Verify() {\n\t\tif err != nil {", "verifier.Verify() {\n\t\tif err != nil && position < 0 {", "forgery"},
+	{"reveals are not verified", "machine/proposal.go", "reveal != nil && m.isNextReveal(reveal)", "reveal != nil && false", "forgery"},
+	{"one member decides the time", "machine/seal_window.go", "len(seal.Windows) < threshold", "len(seal.Windows) < min(threshold, 1)", "forgery"},
+	{
+		"a changed relay is not reported", "state/outcome.go",
+		"s.pending.Changes.Relays = append(s.pending.Changes.Relays, r.getID())", "if !r.Record.Absent { s.pending.Changes.Relays = append(s.pending.Changes.Relays, r.getID()) }", "watch",
+	},
 	{
 		"snapshot omits the unsigned checkpoints", "machine/snapshot.go",
 		"UnsignedCheckpoints: m.unsignedCheckpoints,", "", "determinism|liveness|no unexpected error",

@@ -25,6 +25,8 @@ import (
 
 // node is one machine: what outlasts a restart.
 type node struct {
+	// hasForged is true once the node has proposed a forged entry.
+	hasForged   bool
 	world       *world
 	id          protocol.ReplicaID
 	key         identity.PrivateKey
@@ -119,9 +121,7 @@ func (p *process) open() (err error) {
 	if p.applier, stored, err = replica.LoadState(checkedMachine{p.machine, p}, p.store, logger); err != nil {
 		return err
 	}
-	p.applier.OnFault = func(proposerID protocol.ReplicaID, reason error) {
-		w.fail("no unexpected error", "node %d accuses member %d: %v", n.id, proposerID, reason)
-	}
+	p.applier.OnFault = p.checkAccusation
 	p.isAbandoned = stored.Lineage != nil && stored.Lineage.Id != w.model.lineageID
 	p.scrubber = historystore.NewScrubber(p.machine.GetHistory())
 	p.setApplied(stored.Snapshot)
