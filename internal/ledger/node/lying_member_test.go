@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/attestation"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/node"
@@ -167,6 +168,35 @@ func (n *lyingNetwork) forgeTime(t *testing.T) {
 	n.requireLiarNamed("windows")
 }
 
+// forgePresence reports a relay that never runs: as the liar, in another member's name, and without a signature.
+func (n *lyingNetwork) forgePresence(t *testing.T) {
+	absent := n.AddRelay("absent.invalid:7000", relayStake)
+	n.AddStream(n.sponsor, &apiv1.StreamSettings{
+		Name: "all-relays", PublisherKey: n.publisherKey.Public().Bytes(), RelayCount: relayCount + 1, PayPerEpoch: payPerEpoch, DeadlineMs: 1000,
+	})
+	scope := attestation.Scope{Network: n.Client.NetworkID(), LineageID: n.GetNodeStatus(n.liarID).Lineage.GetId()}
+	recordedCount := 0
+	for lastEpoch := n.GetStatus().Epoch + 2; n.GetStatus().SettledEpoch < lastEpoch; time.Sleep(100 * time.Millisecond) {
+		report := &apiv1.Sightings{TimeMs: n.GetStatus().TimeMs, Bitmap: []byte{1<<(relayCount+1) - 1}}
+		for _, entry := range [][]byte{
+			machine.EncodeSightings(n.GetNodeKey(n.liarID), n.liarID, scope, report),
+			machine.EncodeSightings(n.GetNodeKey(n.liarID), n.getHonestID(), scope, report),
+			machine.EncodePresence(n.getHonestID(), []protocol.RelayID{absent.ID}),
+		} {
+			result, err := n.liar.Propose(n.NewContext(), entry)
+			require.NoError(t, err)
+			if result.(machine.Applied).Record != nil {
+				recordedCount++
+			}
+		}
+	}
+	require.Positive(t, recordedCount, "the liar's own reports are valid")
+	relay, err := n.Client.GetRelay(n.NewContext(), absent.ID)
+	require.NoError(t, err)
+	require.Zero(t, relay.TotalPaid)
+	n.requireLiarNamed("sightings")
+}
+
 // forgeLineage would give the liar a beacon key of its own.
 func (n *lyingNetwork) forgeLineage(t *testing.T) {
 	lineage := &apiv1.Lineage{Id: 1, Name: "forged", StartedAtMs: time.Now().UnixMilli(), NewKeyHolderIds: []uint64{uint64(n.liarID)}}
@@ -184,6 +214,7 @@ func TestForgedEntriesChangeNothingAndNameTheirProposer(t *testing.T) {
 		t.Run("verdict", n.forgeVerdict)
 		t.Run("reveal", n.forgeReveal)
 		t.Run("time", n.forgeTime)
+		t.Run("presence", n.forgePresence)
 		t.Run("lineage", n.forgeLineage)
 		// The forged entries are still in the log that this node replays.
 		n.StopNode(n.getHonestID())
