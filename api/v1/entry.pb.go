@@ -1189,9 +1189,11 @@ type MachineSnapshot struct {
 	UnsignedCheckpoints []*LedgerCheckpoint `protobuf:"bytes,7,rep,name=unsigned_checkpoints,json=unsignedCheckpoints,proto3" json:"unsigned_checkpoints,omitempty"`
 	SignedCheckpoint    *LedgerCheckpoint   `protobuf:"bytes,8,opt,name=signed_checkpoint,json=signedCheckpoint,proto3" json:"signed_checkpoint,omitempty"`
 	// Oldest first.
-	Lineages      []*Lineage `protobuf:"bytes,9,rep,name=lineages,proto3" json:"lineages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineages []*Lineage `protobuf:"bytes,9,rep,name=lineages,proto3" json:"lineages,omitempty"`
+	// As in Network.
+	MemberAdditions []*ChangeLedgerMembers `protobuf:"bytes,90,rep,name=member_additions,json=memberAdditions,proto3" json:"member_additions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MachineSnapshot) Reset() {
@@ -1276,6 +1278,13 @@ func (x *MachineSnapshot) GetSignedCheckpoint() *LedgerCheckpoint {
 func (x *MachineSnapshot) GetLineages() []*Lineage {
 	if x != nil {
 		return x.Lineages
+	}
+	return nil
+}
+
+func (x *MachineSnapshot) GetMemberAdditions() []*ChangeLedgerMembers {
+	if x != nil {
+		return x.MemberAdditions
 	}
 	return nil
 }
@@ -1618,7 +1627,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\n" +
 	"checkpoint\x12,\n" +
-	"\x12first_record_index\x18n \x01(\x04R\x10firstRecordIndex\"\xab\x03\n" +
+	"\x12first_record_index\x18n \x01(\x04R\x10firstRecordIndex\"\xfa\x03\n" +
 	"\x0fMachineSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1628,7 +1637,8 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x0esubtree_hashes\x18\x06 \x03(\fR\rsubtreeHashes\x12R\n" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
 	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
-	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\x90\x04\n" +
+	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\x12M\n" +
+	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\"\x90\x04\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
@@ -1667,33 +1677,34 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 
 var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_streamjury_v1_entry_proto_goTypes = []any{
-	(*Entry)(nil),             // 0: streamjury.v1.Entry
-	(*Attestation)(nil),       // 1: streamjury.v1.Attestation
-	(*Lineage)(nil),           // 2: streamjury.v1.Lineage
-	(*HistoryHead)(nil),       // 3: streamjury.v1.HistoryHead
-	(*SealRound)(nil),         // 4: streamjury.v1.SealRound
-	(*SealWindow)(nil),        // 5: streamjury.v1.SealWindow
-	(*RevealRound)(nil),       // 6: streamjury.v1.RevealRound
-	(*Sightings)(nil),         // 7: streamjury.v1.Sightings
-	(*Presence)(nil),          // 8: streamjury.v1.Presence
-	(*ReportedDowntime)(nil),  // 9: streamjury.v1.ReportedDowntime
-	(*ReportDate)(nil),        // 10: streamjury.v1.ReportDate
-	(*LedgerCheckpoint)(nil),  // 11: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 12: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 13: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 14: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 15: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 16: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 17: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),     // 18: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),        // 19: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 20: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 21: streamjury.v1.KeygenMessage
-	(*Period)(nil),            // 22: streamjury.v1.Period
-	(*TransactionResult)(nil), // 23: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 24: streamjury.v1.Event
-	(*Genesis)(nil),           // 25: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 26: streamjury.v1.BeaconState
+	(*Entry)(nil),               // 0: streamjury.v1.Entry
+	(*Attestation)(nil),         // 1: streamjury.v1.Attestation
+	(*Lineage)(nil),             // 2: streamjury.v1.Lineage
+	(*HistoryHead)(nil),         // 3: streamjury.v1.HistoryHead
+	(*SealRound)(nil),           // 4: streamjury.v1.SealRound
+	(*SealWindow)(nil),          // 5: streamjury.v1.SealWindow
+	(*RevealRound)(nil),         // 6: streamjury.v1.RevealRound
+	(*Sightings)(nil),           // 7: streamjury.v1.Sightings
+	(*Presence)(nil),            // 8: streamjury.v1.Presence
+	(*ReportedDowntime)(nil),    // 9: streamjury.v1.ReportedDowntime
+	(*ReportDate)(nil),          // 10: streamjury.v1.ReportDate
+	(*LedgerCheckpoint)(nil),    // 11: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),       // 12: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),             // 13: streamjury.v1.Outcome
+	(*InclusionProof)(nil),      // 14: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),        // 15: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),     // 16: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),        // 17: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),       // 18: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),          // 19: streamjury.v1.RoundShare
+	(*Transaction)(nil),         // 20: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),       // 21: streamjury.v1.KeygenMessage
+	(*Period)(nil),              // 22: streamjury.v1.Period
+	(*TransactionResult)(nil),   // 23: streamjury.v1.TransactionResult
+	(*Event)(nil),               // 24: streamjury.v1.Event
+	(*Genesis)(nil),             // 25: streamjury.v1.Genesis
+	(*BeaconState)(nil),         // 26: streamjury.v1.BeaconState
+	(*ChangeLedgerMembers)(nil), // 27: streamjury.v1.ChangeLedgerMembers
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
 	20, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
@@ -1717,15 +1728,16 @@ var file_streamjury_v1_entry_proto_depIdxs = []int32{
 	11, // 18: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
 	11, // 19: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
 	2,  // 20: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	19, // 21: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	3,  // 22: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	18, // 23: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	1,  // 24: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	27, // 21: streamjury.v1.MachineSnapshot.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	19, // 22: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	3,  // 23: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	18, // 24: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	1,  // 25: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }

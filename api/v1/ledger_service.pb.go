@@ -695,9 +695,12 @@ type Network struct {
 	// The active key, which a change of members replaces; empty until key generation has finished.
 	BeaconPublicKey []byte `protobuf:"bytes,5,opt,name=beacon_public_key,json=beaconPublicKey,proto3" json:"beacon_public_key,omitempty"`
 	// Oldest first. Each restore from a backup adds one.
-	Lineages      []*Lineage `protobuf:"bytes,6,rep,name=lineages,proto3" json:"lineages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineages []*Lineage `protobuf:"bytes,6,rep,name=lineages,proto3" json:"lineages,omitempty"`
+	// The changes that have added a member under rules 4, oldest first. Their approvals prove each to a client that knows
+	// the earlier members.
+	MemberAdditions []*ChangeLedgerMembers `protobuf:"bytes,90,rep,name=member_additions,json=memberAdditions,proto3" json:"member_additions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Network) Reset() {
@@ -768,6 +771,13 @@ func (x *Network) GetBeaconPublicKey() []byte {
 func (x *Network) GetLineages() []*Lineage {
 	if x != nil {
 		return x.Lineages
+	}
+	return nil
+}
+
+func (x *Network) GetMemberAdditions() []*ChangeLedgerMembers {
+	if x != nil {
+		return x.MemberAdditions
 	}
 	return nil
 }
@@ -4345,7 +4355,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\vlast_reason\x18\x03 \x01(\tR\n" +
 	"lastReason\"\x13\n" +
 	"\x11GetGenesisRequest\"\x13\n" +
-	"\x11GetNetworkRequest\"\xa5\x02\n" +
+	"\x11GetNetworkRequest\"\xf4\x02\n" +
 	"\aNetwork\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.streamjury.v1.NetworkStatusR\x06status\x129\n" +
 	"\n" +
@@ -4354,7 +4364,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\amembers\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12*\n" +
 	"\x11beacon_public_key\x18\x05 \x01(\fR\x0fbeaconPublicKey\x122\n" +
-	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\":\n" +
+	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\x12M\n" +
+	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\":\n" +
 	"\x19GetNetworkStandingRequest\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"~\n" +
@@ -4779,40 +4790,41 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*HistoryHead)(nil),                // 68: streamjury.v1.HistoryHead
 	(*LedgerMember)(nil),               // 69: streamjury.v1.LedgerMember
 	(*Parameters)(nil),                 // 70: streamjury.v1.Parameters
-	(*Sponsor)(nil),                    // 71: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 72: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 73: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 74: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 75: streamjury.v1.Stream
-	(Verdict)(0),                       // 76: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 77: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 78: streamjury.v1.Case
-	(*Payment)(nil),                    // 79: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 80: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 81: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 82: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 83: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 84: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 85: streamjury.v1.RelayQuality
-	(*Attestation)(nil),                // 86: streamjury.v1.Attestation
-	(*StreamRoute)(nil),                // 87: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 88: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 89: streamjury.v1.GetRunLogsRequest
-	(*GetProofRequest)(nil),            // 90: streamjury.v1.GetProofRequest
-	(*GetStateAttestationRequest)(nil), // 91: streamjury.v1.GetStateAttestationRequest
-	(*Genesis)(nil),                    // 92: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 93: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 94: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 95: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 96: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 97: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 98: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 99: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 100: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 101: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 102: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 103: streamjury.v1.InclusionProof
-	(*Proof)(nil),                      // 104: streamjury.v1.Proof
+	(*ChangeLedgerMembers)(nil),        // 71: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 72: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 73: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 74: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 75: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 76: streamjury.v1.Stream
+	(Verdict)(0),                       // 77: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 78: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 79: streamjury.v1.Case
+	(*Payment)(nil),                    // 80: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 81: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 82: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 83: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 84: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 85: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 86: streamjury.v1.RelayQuality
+	(*Attestation)(nil),                // 87: streamjury.v1.Attestation
+	(*StreamRoute)(nil),                // 88: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 89: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 90: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 91: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 92: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 93: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 94: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 95: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 96: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 97: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 98: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 99: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 100: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 101: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 102: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 103: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 104: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 105: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
@@ -4827,141 +4839,142 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	70,  // 9: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
 	69,  // 10: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
 	67,  // 11: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	65,  // 12: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	17,  // 13: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	71,  // 14: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	17,  // 15: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	72,  // 16: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,   // 17: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	73,  // 18: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	17,  // 19: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	74,  // 20: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,   // 21: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	75,  // 22: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	17,  // 23: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	76,  // 24: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	77,  // 25: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	78,  // 26: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	73,  // 27: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	75,  // 28: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	71,  // 29: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	78,  // 30: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	17,  // 31: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	34,  // 32: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	66,  // 33: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	36,  // 34: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	17,  // 35: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	34,  // 36: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	79,  // 37: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	80,  // 38: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	76,  // 39: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	39,  // 40: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	17,  // 41: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	34,  // 42: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	81,  // 43: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	42,  // 44: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	82,  // 45: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	17,  // 46: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	82,  // 47: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	83,  // 48: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	17,  // 49: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	34,  // 50: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	84,  // 51: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	85,  // 52: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	86,  // 53: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	55,  // 54: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	57,  // 55: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	66,  // 56: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	69,  // 57: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	73,  // 58: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	71,  // 59: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	87,  // 60: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	78,  // 61: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	59,  // 62: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	88,  // 63: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,   // 64: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 65: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 66: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 67: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 68: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 69: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 70: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 71: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 72: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 73: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 74: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 75: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 76: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 77: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	89,  // 78: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 79: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 80: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 81: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 82: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	28,  // 83: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	30,  // 84: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	32,  // 85: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	33,  // 86: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	35,  // 87: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	38,  // 88: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	41,  // 89: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	41,  // 90: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 91: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	46,  // 92: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	48,  // 93: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	50,  // 94: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	51,  // 95: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	90,  // 96: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	91,  // 97: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	52,  // 98: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	53,  // 99: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	56,  // 100: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	60,  // 101: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	62,  // 102: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 103: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 104: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	92,  // 105: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 106: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	93,  // 107: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 108: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	94,  // 109: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	71,  // 110: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	95,  // 111: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 112: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	73,  // 113: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 114: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	75,  // 115: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	87,  // 116: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	96,  // 117: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 118: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	97,  // 119: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	78,  // 120: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	98,  // 121: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	29,  // 122: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	31,  // 123: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	99,  // 124: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	100, // 125: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	37,  // 126: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	40,  // 127: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	43,  // 128: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	44,  // 129: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	101, // 130: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	47,  // 131: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	49,  // 132: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	102, // 133: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	103, // 134: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	104, // 135: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	86,  // 136: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	54,  // 137: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	54,  // 138: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	58,  // 139: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	61,  // 140: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	63,  // 141: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	103, // [103:142] is the sub-list for method output_type
-	64,  // [64:103] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	71,  // 12: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	65,  // 13: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	17,  // 14: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	72,  // 15: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	17,  // 16: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	73,  // 17: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,   // 18: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	74,  // 19: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	17,  // 20: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	75,  // 21: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,   // 22: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	76,  // 23: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	17,  // 24: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	77,  // 25: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	78,  // 26: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	79,  // 27: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	74,  // 28: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	76,  // 29: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	72,  // 30: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	79,  // 31: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	17,  // 32: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	34,  // 33: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	66,  // 34: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	36,  // 35: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	17,  // 36: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	34,  // 37: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	80,  // 38: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	81,  // 39: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	77,  // 40: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	39,  // 41: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	17,  // 42: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	34,  // 43: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	82,  // 44: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	42,  // 45: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	83,  // 46: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	17,  // 47: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	83,  // 48: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	84,  // 49: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	17,  // 50: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	34,  // 51: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	85,  // 52: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	86,  // 53: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	87,  // 54: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	55,  // 55: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	57,  // 56: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	66,  // 57: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	69,  // 58: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	74,  // 59: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	72,  // 60: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	88,  // 61: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	79,  // 62: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	59,  // 63: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	89,  // 64: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 65: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 66: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 67: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 68: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 69: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 70: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 71: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 72: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 73: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 74: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 75: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 76: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 77: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 78: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	90,  // 79: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 80: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 81: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 82: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 83: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	28,  // 84: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	30,  // 85: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	32,  // 86: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	33,  // 87: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	35,  // 88: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	38,  // 89: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	41,  // 90: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	41,  // 91: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 92: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	46,  // 93: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	48,  // 94: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	50,  // 95: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	51,  // 96: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	91,  // 97: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	92,  // 98: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	52,  // 99: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	53,  // 100: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	56,  // 101: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	60,  // 102: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	62,  // 103: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 104: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 105: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	93,  // 106: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 107: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	94,  // 108: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 109: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	95,  // 110: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	72,  // 111: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	96,  // 112: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 113: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	74,  // 114: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 115: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	76,  // 116: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	88,  // 117: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	97,  // 118: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 119: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	98,  // 120: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	79,  // 121: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	99,  // 122: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	29,  // 123: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	31,  // 124: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	100, // 125: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	101, // 126: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	37,  // 127: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	40,  // 128: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	43,  // 129: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	44,  // 130: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	102, // 131: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	47,  // 132: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	49,  // 133: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	103, // 134: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	104, // 135: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	105, // 136: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	87,  // 137: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	54,  // 138: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	54,  // 139: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	58,  // 140: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	61,  // 141: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	63,  // 142: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	104, // [104:143] is the sub-list for method output_type
+	65,  // [65:104] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -230,6 +230,13 @@ func (m *Network) CloneVT() *Network {
 		}
 		r.Lineages = tmpContainer
 	}
+	if rhs := m.MemberAdditions; rhs != nil {
+		tmpContainer := make([]*ChangeLedgerMembers, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MemberAdditions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1904,6 +1911,23 @@ func (this *Network) EqualVT(that *Network) bool {
 			}
 			if q == nil {
 				q = &Lineage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.MemberAdditions) != len(that.MemberAdditions) {
+		return false
+	}
+	for i, vx := range this.MemberAdditions {
+		vy := that.MemberAdditions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ChangeLedgerMembers{}
+			}
+			if q == nil {
+				q = &ChangeLedgerMembers{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -4368,6 +4392,20 @@ func (m *Network) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MemberAdditions) > 0 {
+		for iNdEx := len(m.MemberAdditions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MemberAdditions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if len(m.Lineages) > 0 {
 		for iNdEx := len(m.Lineages) - 1; iNdEx >= 0; iNdEx-- {
@@ -8016,6 +8054,12 @@ func (m *Network) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.MemberAdditions) > 0 {
+		for _, e := range m.MemberAdditions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10665,6 +10709,40 @@ func (m *Network) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lineages = append(m.Lineages, &Lineage{})
 			if err := m.Lineages[len(m.Lineages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberAdditions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemberAdditions = append(m.MemberAdditions, &ChangeLedgerMembers{})
+			if err := m.MemberAdditions[len(m.MemberAdditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -12,9 +12,11 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 func runLedger(t *testing.T, fileSystem vfs.FS) *machinetest.Ledger {
@@ -113,4 +115,24 @@ func TestSnapshotFixtureRestores(t *testing.T) {
 	require.NoError(t, restored.Verify())
 	require.EqualValues(t, 3, restored.GetMachine().GetCheckpoint().Round)
 	require.EqualValues(t, 8, restored.GetHistory().GetRecordCount())
+}
+
+func TestLargeBatchIgnoresExactlyItsForgedTransactions(t *testing.T) {
+	ledger, admin := runLedger(t, vfs.NewMem()), machinetest.DeriveKey("admin", 0)
+	state := ledger.GetMachine().GetState()
+	var commands [][]byte
+	for index := range 101 {
+		body := transaction.NewBody(&apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: 1})
+		body.RequestId, body.ExpiresAtMs = transaction.NewRequestID(), int64(state.GetTime().Add(time.Minute))
+		signed := transaction.Sign(admin, state.GetNetworkID(), body)
+		signed.Signature[0] ^= byte(index % 3 / 2)
+		commands = append(commands, machine.EncodeTransaction(signed))
+	}
+	results, err := ledger.Apply(0, commands)
+	require.NoError(t, err)
+	for index, result := range results {
+		applied := result.(machine.Applied)
+		require.Equal(t, index%3 == 2, applied.GetFault() != nil, index)
+		require.Equal(t, index%3 != 2, bytes.Contains(applied.Record, commands[index]), index)
+	}
 }
