@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // minDistrustedMembers is the smallest ledger in which two members still answer when one has failed.
@@ -71,4 +72,9 @@ func callAgreed[Request, Response any, Pointer interface {
 
 func (c *Client) getAuditTarget(ctx context.Context, request *apiv1.GetAuditTargetRequest) (*apiv1.AuditTarget, error) {
 	return callAgreed(ctx, c, service.GetAuditTarget, request)
+}
+
+// areTimesClose reports whether two members' answers to one call can have these times of the ledger. If the second came late, the call is repeated.
+func (c *Client) areTimesClose(firstMs, secondMs int64) bool {
+	return protocol.Timestamp(firstMs).Sub(protocol.Timestamp(secondMs)).Abs() <= c.getWatchTimeout()
 }

@@ -3,10 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
@@ -39,7 +39,9 @@ func (c *Client) GetNodeStatusAt(ctx context.Context, id ReplicaID, maxRecordCou
 // GetNetwork returns the network's status, parameters and current ledger members, and adopts those members.
 func (c *Client) GetNetwork(ctx context.Context) (*apiv1.Network, error) {
 	network, second, err := callTwoMembers(ctx, c, service.GetNetwork, &apiv1.GetNetworkRequest{}, func(a, b *apiv1.Network) bool {
-		return slices.EqualFunc(a.Members, b.Members, (*apiv1.LedgerMember).EqualVT)
+		withOtherStatus := a.CloneVT()
+		withOtherStatus.Status = b.Status
+		return withOtherStatus.EqualVT(b) && rpc.HaveSameTerms(a.Status, b.Status) && c.areTimesClose(a.Status.GetTimeMs(), b.Status.GetTimeMs())
 	})
 	if err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 // GetRunLogs returns the recent publishers of up to 1,000 streams. Its time is the earlier of two members'.
 func (c *Client) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsRequest) (*apiv1.GetRunLogsResponse, error) {
 	first, second, err := callTwoMembers(ctx, c, service.GetRunLogs, request, func(a, b *apiv1.GetRunLogsResponse) bool {
-		return slices.EqualFunc(a.Streams, b.Streams, (*apiv1.StreamRuns).EqualVT)
+		return c.areTimesClose(a.TimeMs, b.TimeMs) && slices.EqualFunc(a.Streams, b.Streams, (*apiv1.StreamRuns).EqualVT)
 	})
 	if err == nil {
 		first.TimeMs = min(first.TimeMs, second.TimeMs)

@@ -12,8 +12,10 @@ const (
 	// largeTimeStep is the step of the ledger's time that, if it is wrong, expires every new transaction.
 	largeTimeStep = transaction.DefaultLifetime
 	// maxClockDispute lets time synchronization or an operator correct the hosts. A long outage after which one clock is
-	// slow looks exactly like a majority that starts with its clocks ahead, so one member's dissent must end.
+	// slow looks exactly like a majority that starts with its clocks ahead, so a dissent that may be one party's must end.
 	maxClockDispute = 10 * time.Minute
+	// maxColludingShare is the threat model's bound on the stake of a cartel.
+	maxColludingShare = 0.15
 )
 
 // clockDispute delays a large forward step of the ledger's time, which cannot be undone, until neither a member nor the
@@ -52,6 +54,10 @@ func (d *clockDispute) update(input Input, clocks []protocol.Timestamp) bool {
 		return false
 	}
 	// Colluders are a minority of any half of the stake, so they gain nothing by answering first.
-	relayClock, heardStake := d.relays.getMedian(input.Uptime, input.Uptime-d.keepaliveTimeout)
-	return heardStake <= input.TotalStake/2 && waited < d.keepaliveTimeout || heardStake > 0 && contradictsStep(relayClock)
+	heardStake, dissentingStake := d.relays.sumStake(input.Uptime, input.Uptime-d.keepaliveTimeout, contradictsStep)
+	if heardStake <= input.TotalStake/2 && waited < d.keepaliveTimeout {
+		return true
+	}
+	mayAllCollude := float64(dissentingStake) <= maxColludingShare*float64(input.TotalStake)
+	return dissentingStake > heardStake/2 && (!mayAllCollude || waited < maxClockDispute)
 }

@@ -106,6 +106,7 @@ func TestClocksThatAllStartAheadMoveNoLedgerTime(t *testing.T) {
 		"the relays' clocks are right":          {[]testRelay{{stake: 100}}, never},
 		"a cartel confirms the step first":      {[]testRelay{{15, step, 0}, {85, 0, 2 * time.Second}}, never},
 		"most of the responding stake dissents": {[]testRelay{{10, step, 0}, {20, 0, 0}, {70, 0, never}}, never},
+		"only a cartel responds, and dissents":  {[]testRelay{{15, 0, 0}, {85, step, never}}, 10 * time.Minute},
 		"a long outage":                         {[]testRelay{{100, step, 0}}, time.Second},
 		"a cartel denies a long outage":         {[]testRelay{{15, 0, 0}, {85, step, 0}}, time.Second},
 		"a long outage that no relay outlasted": {[]testRelay{{100, step, never}}, 2 * time.Second},

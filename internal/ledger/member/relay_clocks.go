@@ -1,9 +1,7 @@
 package member
 
 import (
-	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -24,22 +22,15 @@ type heardClock struct {
 	heardAt time.Duration
 }
 
-// getMedian forgets the readings from before oldestUptime. It returns the median by stake of the rest, and their stake.
-func (r relayClocks) getMedian(uptime, oldestUptime time.Duration) (median protocol.Timestamp, heardStake protocol.Amount) {
+// sumStake forgets the readings from before oldestUptime. It returns the stake of the rest, and of those whose clocks dissent.
+func (r relayClocks) sumStake(uptime, oldestUptime time.Duration, dissents func(protocol.Timestamp) bool) (heardStake, dissentingStake protocol.Amount) {
 	maps.DeleteFunc(r, func(_ protocol.RelayID, heard heardClock) bool { return heard.heardAt < oldestUptime })
-	readings := make([]RelayClock, 0, len(r))
 	for _, heard := range r {
-		heard.Clock = heard.Clock.Add(uptime - heard.heardAt)
-		readings, heardStake = append(readings, heard.RelayClock), heardStake+heard.Stake
-	}
-	slices.SortFunc(readings, func(a, b RelayClock) int { return cmp.Compare(a.Clock, b.Clock) })
-	var lowerStake protocol.Amount
-	for _, reading := range readings {
-		if lowerStake += reading.Stake; lowerStake > heardStake/2 {
-			return reading.Clock, heardStake
+		if heardStake += heard.Stake; dissents(heard.Clock.Add(uptime - heard.heardAt)) {
+			dissentingStake += heard.Stake
 		}
 	}
-	return 0, 0
+	return heardStake, dissentingStake
 }
 
 // ObserveRelayClock takes a reading that has just arrived. Only those during Status.AwaitsClocks have an effect.

@@ -62,8 +62,9 @@ func (s *lyingService) GetAuditTarget(context.Context, *apiv1.GetAuditTargetRequ
 	return new(apiv1.AuditTarget), nil
 }
 
-func (s *lyingService) GetRunLogs(context.Context, *apiv1.GetRunLogsRequest) (*apiv1.GetRunLogsResponse, error) {
-	return new(apiv1.GetRunLogsResponse), nil
+func (s *lyingService) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsRequest) (*apiv1.GetRunLogsResponse, error) {
+	logs, err := s.honest.GetRunLogs(ctx, request)
+	return &apiv1.GetRunLogsResponse{Streams: logs.GetStreams()}, err
 }
 
 func (s *lyingService) GetRelay(context.Context, *apiv1.GetRelayRequest) (*apiv1.Relay, error) {
@@ -126,6 +127,7 @@ func (n *lyingNetwork) lieInAnswers(t *testing.T) {
 			logs, err := ledger.GetRunLogs(n.NewContext(), &apiv1.GetRunLogsRequest{StreamIds: []uint32{1}})
 			require.NoError(t, err)
 			require.Len(t, logs.Streams, 1)
+			require.WithinDuration(t, time.Now(), time.UnixMilli(logs.TimeMs), time.Minute)
 		},
 		"missing record": func(ledger *client.Client) {
 			_, err := ledger.GetRelay(n.NewContext(), 1)
@@ -141,6 +143,7 @@ func (n *lyingNetwork) lieInAnswers(t *testing.T) {
 // requireCorrectView runs a sponsor's view that starts at the liar, until it shows a stream that is created meanwhile.
 func (n *lyingNetwork) requireCorrectView(t *testing.T, name string, alterUpdate func(*lyingService, *apiv1.WatchUpdate)) {
 	var updateCount atomic.Int32
+	launchTimeMs := n.GetStatus().LaunchTimeMs
 	n.startLying(t, func(service *lyingService, update *apiv1.WatchUpdate) {
 		updateCount.Add(1)
 		alterUpdate(service, update)
@@ -156,6 +159,7 @@ func (n *lyingNetwork) requireCorrectView(t *testing.T, name string, alterUpdate
 			require.Equal(t, n.publisherKey.Public().Bytes(), route.PublisherKey)
 		}
 		require.Less(t, snapshot.Status.TimeMs, time.Now().Add(time.Minute).UnixMilli())
+		require.Equal(t, launchTimeMs, snapshot.Status.LaunchTimeMs)
 		require.Less(t, snapshot.Status.ActiveRelayCount, uint32(100))
 		require.WithinDuration(t, time.Now(), sponsorView.Now(), time.Minute)
 		return snapshot.Routes[streamID] != nil && snapshot.Status.TimeMs > createdAtMs
@@ -187,6 +191,9 @@ func TestLyingNodeMisleadsNoClientAndNoView(t *testing.T) {
 			"frozen-time": func(_ *lyingService, update *apiv1.WatchUpdate) {
 				firstStatus.CompareAndSwap(nil, update.Status)
 				update.Status = firstStatus.Load()
+			},
+			"early-launch": func(_ *lyingService, update *apiv1.WatchUpdate) {
+				update.Status.LaunchTimeMs -= time.Hour.Milliseconds()
 			},
 			"forged-figure": func(_ *lyingService, update *apiv1.WatchUpdate) { update.Status.ActiveRelayCount = 1000 },
 		} {

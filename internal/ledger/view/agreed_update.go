@@ -27,7 +27,7 @@ func (s *Snapshot) newAgreedUpdate(first, second *Snapshot, filter *apiv1.WatchF
 }
 
 // mergeStatuses combines the statuses of two members, which are rarely of the same round. A number is the median of the
-// three values, and any other field changes only if the two agree. One member can thus delay a field, but not invent its value.
+// three values, and any other field changes only if the two agree. One member can thus hold a figure back, between its last value and the true one.
 func mergeStatuses(previous, first, second *apiv1.NetworkStatus) *apiv1.NetworkStatus {
 	merged := new(apiv1.NetworkStatus)
 	fields := merged.ProtoReflect().Descriptor().Fields()

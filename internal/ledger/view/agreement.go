@@ -137,7 +137,7 @@ func (a *agreement) getTolerance() time.Duration {
 // member can hold the view's time still.
 func (a *agreement) isSameState(first, second *Snapshot) bool {
 	return protocol.Timestamp(first.Status.GetTimeMs()).Sub(protocol.Timestamp(second.Status.GetTimeMs())).Abs() <= a.getTolerance() &&
-		hasSameRecords(first, second, a.view.config.Filter)
+		rpc.HaveSameTerms(first.Status, second.Status) && hasSameRecords(first, second, a.view.config.Filter)
 }
 
 // replaceSourceIfDue cannot know which member is wrong. It tries the one that is behind, and then the one that has stayed.

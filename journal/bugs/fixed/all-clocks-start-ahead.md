@@ -14,7 +14,7 @@ while a virtual machine is paused or saved, so such an outage has the same readi
 it at a tenth of real time until an operator acts.
 
 **Fix.** The relays are that other source. A keepalive carries the relay's clock, and a member consents to a step of over two minutes only
-once the median by stake of the relays that it hears agrees; see [one-lying-node](../../one-lying-node.md). If no relay calls for two keepalive
+once most of the stake that it hears agrees; see [one-lying-node](../../one-lying-node.md). If no relay calls for two keepalive
 intervals, or most share the wrong clock, the step still happens. The threat model states that. The recorded offset below was not built.
 
 **Tests.** `TestClocksThatAllStartAheadMoveNoLedgerTime`, which had no relay and now has some, and
