@@ -82,14 +82,15 @@ func (s *State) listCandidates() []*statepb.DrawCandidate {
 // drawBuilder completes a PendingDraw that has its candidates.
 type drawBuilder struct {
 	draw                    *statepb.PendingDraw
-	candidatesByID          []*statepb.DrawCandidate
+	relays                  *table[relay]
+	candidatesByRow         []*statepb.DrawCandidate
 	totalCapacity, totalPay uint64
 }
 
 func (s *State) newDrawBuilder(draw *statepb.PendingDraw) *drawBuilder {
-	builder := &drawBuilder{draw: draw, candidatesByID: make([]*statepb.DrawCandidate, len(s.relays)+1), totalPay: s.totals.positionPay}
+	builder := &drawBuilder{draw: draw, relays: s.relays, candidatesByRow: make([]*statepb.DrawCandidate, len(s.relays.elements)+1), totalPay: s.totals.positionPay}
 	for _, listed := range draw.Candidates {
-		builder.candidatesByID[listed.RelayId] = listed
+		builder.candidatesByRow[s.relays.findRow(listed.RelayId)] = listed
 		builder.totalCapacity += listed.Capacity
 	}
 	return builder
@@ -109,7 +110,7 @@ func (b *drawBuilder) limitReservations(streams []*stream) {
 			continue
 		}
 		for _, relayID := range current.Record.RelayIds {
-			if holder := b.candidatesByID[relayID]; holder != nil {
+			if holder := b.candidatesByRow[b.relays.findRow(relayID)]; holder != nil {
 				holder.ReservedSubscriptionCount -= excessCount
 			}
 		}
@@ -128,7 +129,7 @@ func (b *drawBuilder) addStreams(streams []*stream, isReplaced map[uint32]bool) 
 		record, load := current.Record, current.positionLoad
 		var openPositions uint64
 		for position, relayID := range record.RelayIds {
-			if relayID == 0 || b.candidatesByID[relayID] == nil && isReplaced[relayID] {
+			if relayID == 0 || len(isReplaced) > 0 && isReplaced[relayID] && b.candidatesByRow[b.relays.findRow(relayID)] == nil {
 				openPositions |= 1 << position
 			}
 		}

@@ -33,18 +33,14 @@ func (p *assignmentPlanner) rebalancePay(moveLimit uint64) {
 }
 
 func (p *assignmentPlanner) indexPositions() {
-	var maxRelayID uint32
-	for _, holder := range p.candidates {
-		maxRelayID = max(maxRelayID, holder.RelayId)
-	}
-	candidatesByID := make([]*candidate, maxRelayID)
+	candidatesByID := make(map[uint32]*candidate, len(p.candidates))
 	for index := range p.candidates {
 		holder := &p.candidates[index]
-		candidatesByID[holder.RelayId-1], holder.streamIndexes = holder, make([]uint32, 0, min(holder.PositionCount, uint64(len(p.streams))))
+		candidatesByID[holder.RelayId], holder.streamIndexes = holder, make([]uint32, 0, min(holder.PositionCount, uint64(len(p.streams))))
 	}
 	for streamIndex, held := range p.streams {
 		for _, relayID := range held.RelayIds {
-			if holder := lookUp(candidatesByID, relayID); holder != nil {
+			if holder := candidatesByID[relayID]; holder != nil {
 				holder.streamIndexes = append(holder.streamIndexes, uint32(streamIndex))
 			}
 		}

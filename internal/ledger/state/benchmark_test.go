@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -114,17 +115,6 @@ func benchmarkScale(b *testing.B, scale int) {
 			network.RecordPresence(relayIDs)
 		}
 	})
-	b.Run("Settle", func(b *testing.B) {
-		for b.Loop() {
-			b.StopTimer()
-			for network.GetNextEpochEnd().Sub(network.GetTime()) > 30*time.Second {
-				network.SealRound(network.GetTime().Add(30 * time.Second))
-				network.RecordPresence(relayIDs)
-			}
-			b.StartTimer()
-			network.SealRound(network.GetNextEpochEnd())
-		}
-	})
 	b.Run("Hash", func(b *testing.B) {
 		for b.Loop() {
 			network.GetHash()
@@ -146,4 +136,66 @@ func benchmarkScale(b *testing.B, scale int) {
 			network.ApplyTransaction(signer, body)
 		}
 	})
+}
+
+// addTraffic gives each stream a current rate and audience.
+func addTraffic(network *statetest.Network) {
+	for batch := range slices.Chunk(slices.Collect(network.IterateStreamIDs(0)), state.MaxBatchSize) {
+		rates, audiences := new(apiv1.ReportPublishRates), new(apiv1.ReportAudiences)
+		for _, id := range batch {
+			rates.StreamIds, rates.MessagesPerEpoch = append(rates.StreamIds, uint32(id)), append(rates.MessagesPerEpoch, 90)
+			counts := slices.Repeat([]uint32{7}, len(network.ObserveStream(id).Record.RelayIds))
+			audiences.Audiences = append(audiences.Audiences, &apiv1.Audience{StreamId: uint32(id), SubscriberCounts: counts})
+		}
+		network.MustSubmit(publisher, rates)
+		network.MustSubmit(service, audiences)
+	}
+}
+
+// BenchmarkEpoch reports the longest entries of an epoch, which no transaction can overtake. Each includes the encoding and
+// hashing of its outcome. The first relay has left the live state, so every lookup takes the path of an old network.
+func BenchmarkEpoch(b *testing.B) {
+	for _, scale := range []int{1, 10} {
+		b.Run(fmt.Sprintf("scale=%dx", scale), func(b *testing.B) {
+			network := newScaledNetwork(b, scale)
+			network.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
+			network.MustSubmit(owner, &apiv1.WithdrawStake{RelayId: 1})
+			network.Launch()
+			relayIDs, durations := slices.Collect(network.IterateRelayIDs(0)), map[string][]time.Duration{}
+			runEpoch := func() {
+				longest, epoch := map[string]time.Duration{}, network.GetEpoch()
+				measureEntry := func(name string, apply func() state.Outcome) {
+					start := time.Now()
+					encoded, _ := (&apiv1.Outcome{Events: apply().Events}).MarshalVT()
+					if sha256.Sum256(encoded); network.GetEpoch() != epoch && longest["settlement"] == 0 {
+						name = "settlement"
+					}
+					longest[name] = max(longest[name], time.Since(start))
+				}
+				addTraffic(network)
+				for network.GetEpoch() == epoch {
+					measureEntry("presence", func() state.Outcome { return network.RecordPresence(relayIDs) })
+					measureEntry("seal", func() state.Outcome { return network.SealRound(network.GetTime().Add(2 * time.Second)) })
+					measureEntry("reveal", func() state.Outcome {
+						outcome, err := network.RevealRound(network.GetSealedRound(), sha256.Sum256(fmt.Append(nil, network.GetSealedRound())))
+						require.NoError(b, err)
+						return outcome
+					})
+				}
+				for name, duration := range longest {
+					durations[name] = append(durations[name], duration)
+				}
+			}
+			runEpoch()
+			runEpoch()
+			clear(durations)
+			for b.Loop() {
+				runEpoch()
+			}
+			for name, longest := range durations {
+				slices.Sort(longest)
+				b.ReportMetric(longest[len(longest)/2].Seconds()*1000, name+"-ms")
+			}
+		})
+	}
 }

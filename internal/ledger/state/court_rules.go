@@ -72,7 +72,7 @@ func (s *State) skipCourtRound() {
 func (s *State) activateCourtRules() {
 	s.court.ActivateRules2(s.header.Epoch > 0)
 	s.applyCourtEffects()
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		r.Outages = nil
 		s.noteServiceChange(r, s.header.TimeMs)
 	}
@@ -82,12 +82,12 @@ func (s *State) activateCourtRules() {
 func (s *State) activateCourtRules3() {
 	s.court.ActivateRules3()
 	s.totals.sentinelDeliveries = 0
-	for _, owner := range s.sponsors {
+	for _, owner := range s.sponsors.elements {
 		if s.hasSentinel(owner) {
 			s.totals.sentinelDeliveries += owner.deliveriesPerEpoch
 		}
 	}
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		if r.Record.Status == statusMaintenance {
 			r.ResumeRound = 0
 		}

@@ -89,14 +89,15 @@ func (s *State) ensureEpochPay(r *relay) *apiv1.EpochPay {
 
 func (s courtRules2) recordSponsorPay(charges []apiv1.StreamCharge) {
 	// A relay's streams mostly have one sponsor, so its last record is nearly always the one needed.
-	lastPay := make([]*apiv1.SponsorPay, len(s.relays)+1)
+	lastPay := make([]*apiv1.SponsorPay, len(s.relays.elements)+1)
 	for index := range charges {
 		charge := &charges[index]
 		for position, relayID := range charge.RelayIds {
-			if lastPay[relayID].GetSponsorId() != charge.SponsorId {
-				lastPay[relayID] = s.ensureSponsorPay(lookUp(s.relays, relayID), charge.SponsorId)
+			row := s.relays.findRow(relayID)
+			if lastPay[row].GetSponsorId() != charge.SponsorId {
+				lastPay[row] = s.ensureSponsorPay(lookUp(s.relays, relayID), charge.SponsorId)
 			}
-			lastPay[relayID].Amount += charge.RelayAmounts[position]
+			lastPay[row].Amount += charge.RelayAmounts[position]
 		}
 	}
 }

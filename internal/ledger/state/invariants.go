@@ -16,7 +16,7 @@ func (s *State) CheckInvariants() error {
 	if err := s.checkConservation(); err != nil {
 		return err
 	}
-	for _, checked := range s.streams {
+	for _, checked := range s.streams.elements {
 		if err := s.checkStream(checked); err != nil {
 			return fmt.Errorf("stream %d: %w", checked.Record.Id, err)
 		}
@@ -40,7 +40,7 @@ func (s *State) CheckInvariants() error {
 			lockedDeposits[flag.FlaggerId] += flag.Deposit
 		}
 	}
-	for _, checked := range s.relays {
+	for _, checked := range s.relays.elements {
 		if err := s.checkRelay(checked, lockedDeposits[checked.Record.Id]); err != nil {
 			return fmt.Errorf("relay %d: %w", checked.Record.Id, err)
 		}
@@ -51,19 +51,20 @@ func (s *State) CheckInvariants() error {
 // checkPositionLoads compares the incrementally maintained loads with those that a restored state would have.
 func (s *State) checkPositionLoads() error {
 	var expectedPay uint64
-	expectedLoads := make([]positionLoad, len(s.relays)+1)
+	expectedLoads := make([]positionLoad, len(s.relays.elements)+1)
 	for _, checked := range s.liveStreams {
 		expected := s.computePositionLoad(checked)
 		if checked.isOpen() && checked.positionLoad != expected {
 			return fmt.Errorf("stream %d: positionLoad is %+v, expected %+v", checked.Record.Id, checked.positionLoad, expected)
 		}
 		for _, relayID := range checked.Record.RelayIds {
-			expectedLoads[relayID] = expectedLoads[relayID].add(expected)
+			row := s.relays.findRow(relayID)
+			expectedLoads[row] = expectedLoads[row].add(expected)
 			expectedPay += expected.pay
 		}
 	}
-	for _, checked := range s.relays {
-		if expected := expectedLoads[checked.Record.Id]; checked.assignedLoad != expected {
+	for _, checked := range s.relays.elements {
+		if expected := expectedLoads[s.relays.findRow(checked.Record.Id)]; checked.assignedLoad != expected {
 			return fmt.Errorf("relay %d: assignedLoad is %+v, expected %+v", checked.Record.Id, checked.assignedLoad, expected)
 		}
 	}
@@ -78,10 +79,10 @@ func (s *State) checkConservation() error {
 	for _, balance := range s.balances {
 		total = addSaturating(total, balance)
 	}
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		total = addSaturating(addSaturating(addSaturating(total, r.Record.Stake), r.Record.Bond), r.Record.HeldPay)
 	}
-	for _, funded := range s.streams {
+	for _, funded := range s.streams.elements {
 		total = addSaturating(total, funded.Record.Deposit)
 	}
 	if total != s.supply {

@@ -34,7 +34,7 @@ func (s *State) postponeUnobservedReductions() {
 	if !s.isEpochMostlyUnobserved() {
 		return
 	}
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		if record := r.Record; record.UnbondingStake > 0 && record.UnbondingStakeEpoch >= s.header.Epoch {
 			record.UnbondingStakeEpoch++
 			s.markRelayChanged(r)

@@ -10,7 +10,7 @@ import (
 const (
 	// MaxStreamCount bounds the streams whose deposit has not been refunded. Rules 1 count closed streams too.
 	MaxStreamCount = 1 << 20
-	// MaxRelayIDs bounds the relays that ever join a network, and with it the size of a presence bitmap.
+	// MaxRelayIDs bounds, under rules 1 to 3, the relays that ever join a network, and with it the size of a presence bitmap.
 	MaxRelayIDs = 1 << 20
 	// MaxStakedRelayCount bounds the relays that have not withdrawn, and with it the payments of a settlement.
 	MaxStakedRelayCount = 100_000
@@ -36,7 +36,7 @@ type idPrice struct {
 
 var (
 	freeIDs = idPrice{freeCount: math.MaxUint64}
-	// Relay IDs are counted over the network, because anyone can join. Stream IDs are counted for each sponsor.
+	// The relays of the live state are counted over the network, because anyone can join, and its streams for each sponsor.
 	relayIDPrice  = idPrice{freeCount: 1 << 14, stepCount: 1 << 8}
 	streamIDPrice = idPrice{freeCount: 1 << 16, stepCount: 1 << 12}
 )
@@ -66,14 +66,14 @@ func (s *State) checkLiveStreamLimit(owner *sponsor, addedCount int) error {
 	if count := owner.liveStreamCount + addedCount; addedCount > 0 && count > limit {
 		return transaction.Reject(transaction.LimitExceeded, "sponsor %d would have %d open or closing streams, limit is %d", owner.Id, count, limit)
 	}
-	if uint64(len(s.streams)+addedCount) > math.MaxUint32 {
+	if uint64(s.streams.lastID)+uint64(addedCount) > math.MaxUint32 {
 		return transaction.Reject(transaction.LimitExceeded, "network has used all stream IDs")
 	}
 	return nil
 }
 
 func (s *State) checkLifetimeStreamLimit(_ *sponsor, addedCount int) error {
-	if count := len(s.streams) + addedCount; count > MaxStreamCount {
+	if count := len(s.streams.elements) + addedCount; count > MaxStreamCount {
 		return transaction.Reject(transaction.LimitExceeded, "network would have %d streams, limit is %d", count, MaxStreamCount)
 	}
 	return nil

@@ -25,7 +25,7 @@ type capacityDemand struct {
 
 // recordOverload runs before the ledger time advances to timeMs, which is at most the end of the epoch.
 func (s *State) recordOverload(timeMs int64) {
-	if !s.rules.excusesOverload || s.header.Epoch == 0 || len(s.sponsors) < 2 || timeMs <= s.header.TimeMs {
+	if !s.rules.excusesOverload || s.header.Epoch == 0 || len(s.sponsors.elements) < 2 || timeMs <= s.header.TimeMs {
 		return
 	}
 	intervalMs, endMs := s.parameters.EpochMs/overloadSamplesPerEpoch, int64(s.GetNextEpochEnd())
@@ -33,17 +33,17 @@ func (s *State) recordOverload(timeMs int64) {
 	if sampleCount == 0 {
 		return
 	}
-	unweightedCounts := make([]uint64, len(s.relays)+1)
+	unweightedCounts := make([]uint64, len(s.relays.elements)+1)
 	for _, live := range s.liveStreams {
 		if count := live.getUnweightedCountPerPosition(); count > 0 {
 			for _, relayID := range live.Record.RelayIds {
-				unweightedCounts[relayID] += count
+				unweightedCounts[s.relays.findRow(relayID)] += count
 			}
 		}
 	}
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		capacity := uint64(protocol.GetRelayCapacity(r.Record.Capacity))
-		if !r.Record.Absent && r.assignedLoad.subscriptionCount+unweightedCounts[r.Record.Id] > capacity {
+		if !r.Record.Absent && r.assignedLoad.subscriptionCount+unweightedCounts[s.relays.findRow(r.Record.Id)] > capacity {
 			s.recordRefusals(r, capacity, uint64(sampleCount*intervalMs))
 		}
 	}

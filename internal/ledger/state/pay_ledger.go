@@ -52,7 +52,7 @@ func (l payLedger) GetStream(id uint32) *statepb.StreamState {
 }
 
 func (l payLedger) IterateRelays() iter.Seq[*statepb.RelayState] {
-	return iterateRelayStates(l.state.relays)
+	return iterateRelayStates(l.state.relays.elements)
 }
 
 func iterateRelayStates(relays []*relay) iter.Seq[*statepb.RelayState] {
@@ -67,7 +67,7 @@ func iterateRelayStates(relays []*relay) iter.Seq[*statepb.RelayState] {
 
 func (l payLedger) IterateStreams() iter.Seq[*statepb.StreamState] {
 	return func(yield func(*statepb.StreamState) bool) {
-		for _, current := range l.state.streams {
+		for _, current := range l.state.streams.elements {
 			if !yield(current.StreamState) {
 				return
 			}

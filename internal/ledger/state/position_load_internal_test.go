@@ -22,10 +22,10 @@ func TestInvariantsDetectInconsistentDrawInputs(t *testing.T) {
 
 	for expectedError, corruptState := range map[string]func(*State){
 		"positionLoad is": func(s *State) {
-			record := s.streams[slices.IndexFunc(s.streams, (*stream).isOpen)].Record
+			record := s.streams.elements[slices.IndexFunc(s.streams.elements, (*stream).isOpen)].Record
 			record.SubscriberCounts = slices.Repeat([]uint32{123_456}, len(record.RelayIds))
 		},
-		"assignedLoad is": func(s *State) { s.relays[0].assignedLoad.pay++ },
+		"assignedLoad is": func(s *State) { s.relays.elements[0].assignedLoad.pay++ },
 		"positionPay is":  func(s *State) { s.totals.positionPay++ },
 		"unknown relay": func(s *State) {
 			s.header.PendingDraw = &statepb.PendingDraw{Candidates: []*statepb.DrawCandidate{{RelayId: 0}}}

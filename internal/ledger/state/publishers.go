@@ -28,10 +28,15 @@ func (s *State) unindexPublisher(published *stream) {
 	s.streamsByPublisher[key] = slices.Delete(s.streamsByPublisher[key], index, index+1)
 	s.liveStreamCounts[key]--
 	if len(s.streamsByPublisher[key]) == 0 {
-		delete(s.streamsByPublisher, key)
-		delete(s.liveStreamCounts, key)
-		s.publishers[key] = &statepb.PublisherRecord{Key: key.Bytes(), SponsorId: published.Record.SponsorId}
+		s.releasePublisher(key, published.Record.SponsorId)
 	}
+}
+
+// releasePublisher keeps only the sponsor of a key that has no stream left.
+func (s *State) releasePublisher(key identity.PublicKey, sponsorID uint32) {
+	delete(s.streamsByPublisher, key)
+	delete(s.liveStreamCounts, key)
+	s.publishers[key] = &statepb.PublisherRecord{Key: key.Bytes(), SponsorId: sponsorID}
 }
 
 // checkPublisherKey keeps a key to one sponsor, also after its replacement. A publisher selects streams by its key and

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -97,7 +98,7 @@ func (s *State) IsTrustedKey(key identity.PublicKey) bool {
 }
 
 // GetSponsorCount returns the highest sponsor ID.
-func (s *State) GetSponsorCount() int { return len(s.sponsors) }
+func (s *State) GetSponsorCount() int { return len(s.sponsors.elements) }
 
 // GetSponsor returns nil for an unknown ID.
 func (s *State) GetSponsor(id protocol.SponsorID) *apiv1.Sponsor {
@@ -116,9 +117,14 @@ func (s *State) GetSponsorIDByKey(key identity.PublicKey) protocol.SponsorID {
 }
 
 // GetRelayCount returns the highest relay ID.
-func (s *State) GetRelayCount() int { return len(s.relays) }
+func (s *State) GetRelayCount() int { return int(s.relays.lastID) }
 
-// GetRelay returns nil for an unknown ID.
+// IterateRelayIDs yields the IDs of the live state's relays from firstID on. The state may change between two of them.
+func (s *State) IterateRelayIDs(firstID uint64) iter.Seq[protocol.RelayID] {
+	return iterateIDs[protocol.RelayID](s.relays, firstID)
+}
+
+// GetRelay returns nil for an unknown ID, and for a relay that has left the live state.
 func (s *State) GetRelay(id protocol.RelayID) *apiv1.Relay {
 	if found := lookUp(s.relays, id); found != nil {
 		return s.addWithdrawableEpoch(found.Record.CloneVT())
@@ -140,9 +146,14 @@ func (s *State) GetRelayIDsByOwner(key identity.PublicKey) []protocol.RelayID {
 }
 
 // GetStreamCount returns the highest stream ID.
-func (s *State) GetStreamCount() int { return len(s.streams) }
+func (s *State) GetStreamCount() int { return int(s.streams.lastID) }
 
-// GetStream returns nil for an unknown ID.
+// IterateStreamIDs is IterateRelayIDs for streams.
+func (s *State) IterateStreamIDs(firstID uint64) iter.Seq[protocol.StreamID] {
+	return iterateIDs[protocol.StreamID](s.streams, firstID)
+}
+
+// GetStream returns nil for an unknown ID, and for a stream that has left the live state.
 func (s *State) GetStream(id protocol.StreamID) *apiv1.Stream {
 	if found := lookUp(s.streams, id); found != nil {
 		return s.addHeartbeats(found.Record.CloneVT())

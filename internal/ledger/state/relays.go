@@ -50,7 +50,7 @@ func (s *State) isAssignable(r *relay) bool {
 // addRelay stores a new or restored relay and enters it in every index.
 func (s *State) addRelay(stored *statepb.RelayState) *relay {
 	added := &relay{RelayState: stored}
-	s.relays = append(s.relays, added)
+	s.relays.add(added.Record.Id, added)
 	s.relaysByNodeKey[identity.PublicKey(added.Record.NodeKey)] = added
 	for _, key := range added.RetiredNodeKeys {
 		s.retiredNodeKeys[identity.PublicKey(key)] = true

@@ -123,15 +123,21 @@ func (s *State) restoreHeader(header *statepb.StateHeader) error {
 	if slices.ContainsFunc(header.UnobservedPeriods, func(unobserved *statepb.UnobservedPeriod) bool { return unobserved.Period == nil }) {
 		return errors.New("header has an unobserved period without times")
 	}
+	s.relays.lastID, s.streams.lastID = header.LastRelayId, header.LastStreamId
 	s.header, s.rules = header, getRuleSet(max(header.RulesVersion, 1))
 	s.hasUnknownDeferredFees = s.hasUnknownDeferredFees && s.rules.defersRepeatFees
 	return nil
 }
 
+// canRestore accepts ascending IDs, with gaps only up to the highest ID at the last removal.
+func canRestore[Element any](records *table[Element], id uint32) bool {
+	return id != 0 && id-1 <= records.lastID && (len(records.ids) == 0 || id > records.ids[len(records.ids)-1])
+}
+
 func isKey(encoded []byte) bool { return len(encoded) == len(identity.PublicKey{}) }
 
 func (s *State) restoreSponsor(stored *apiv1.Sponsor) error {
-	if int(stored.GetId()) != len(s.sponsors)+1 || !isKey(stored.Key) || stored.Services != nil && !isKey(stored.Services.ServiceKey) {
+	if int(stored.GetId()) != len(s.sponsors.elements)+1 || !isKey(stored.Key) || stored.Services != nil && !isKey(stored.Services.ServiceKey) {
 		return fmt.Errorf("sponsor %d is out of order or has a malformed key", stored.GetId())
 	}
 	s.addSponsor(stored)
@@ -139,16 +145,16 @@ func (s *State) restoreSponsor(stored *apiv1.Sponsor) error {
 }
 
 func (s *State) restoreSponsorChangeNumbers(stored *statepb.SponsorChangeNumbers) error {
-	if len(s.sponsors) == 0 || stored == nil {
+	if len(s.sponsors.elements) == 0 || stored == nil {
 		return errors.New("sponsor_change_numbers is empty or follows no sponsor")
 	}
-	s.sponsors[len(s.sponsors)-1].changeNumbers = stored
+	lookUp(s.sponsors, s.sponsors.lastID).changeNumbers = stored
 	return nil
 }
 
 func (s *State) restoreRelay(stored *statepb.RelayState) error {
 	record := stored.GetRecord()
-	if int(record.GetId()) != len(s.relays)+1 || !isKey(record.OwnerKey) || !isKey(record.NodeKey) || len(stored.RecentPay) != collateralEpochs {
+	if !canRestore(s.relays, record.GetId()) || !isKey(record.OwnerKey) || !isKey(record.NodeKey) || len(stored.RecentPay) != collateralEpochs {
 		return fmt.Errorf("relay %d is out of order or has a malformed key or recent_pay", record.GetId())
 	}
 	if slices.ContainsFunc(stored.RetiredNodeKeys, func(key []byte) bool { return !isKey(key) }) {
@@ -160,7 +166,7 @@ func (s *State) restoreRelay(stored *statepb.RelayState) error {
 
 func (s *State) restoreStream(stored *statepb.StreamState) error {
 	record := stored.GetRecord()
-	if int(record.GetId()) != len(s.streams)+1 || lookUp(s.sponsors, record.SponsorId) == nil {
+	if !canRestore(s.streams, record.GetId()) || lookUp(s.sponsors, record.SponsorId) == nil {
 		return fmt.Errorf("stream %d is out of order or has the unknown sponsor %d", record.GetId(), record.GetSponsorId())
 	}
 	if err := ValidateStreamSettings(record.Settings); err != nil {
@@ -181,11 +187,11 @@ func (s *State) restoreStream(stored *statepb.StreamState) error {
 
 // restoreRelayIndexes visits the relays in the order of each index, so that every insertion appends.
 func (s *State) restoreRelayIndexes() {
-	for _, r := range slices.SortedFunc(slices.Values(s.relays), comparePoolOrder) {
+	for _, r := range slices.SortedFunc(slices.Values(s.relays.elements), comparePoolOrder) {
 		s.indexRelay(r, notInPool)
 	}
 	compareHeardRounds := func(left, right *relay) int { return cmp.Compare(left.HeardRound, right.HeardRound) }
-	for _, r := range slices.SortedFunc(slices.Values(s.relays), compareHeardRounds) {
+	for _, r := range slices.SortedFunc(slices.Values(s.relays.elements), compareHeardRounds) {
 		if r.IsTracked() && !r.Record.Absent {
 			r.presence = s.presentRelays.PushBack(r)
 		}

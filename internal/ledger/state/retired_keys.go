@@ -10,7 +10,7 @@ import (
 
 // retirePreviousKeys runs at the activation of rules 3. Rules 2 kept only the last replaced key.
 func (s *State) retirePreviousKeys() {
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		s.retirePreviousNodeKey(r)
 	}
 	for _, published := range s.liveStreams {

@@ -58,6 +58,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	} else {
 		s.sealCourtRound()
 	}
+	s.removeEndedRecords()
 	s.rules.prepareAssignment(s)
 	outcome := s.takeOutcome()
 	abridgeSettlements(outcome.Events, s.rules.maxEventBytes)
@@ -95,7 +96,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 		s.pending.Events = append(s.pending.Events, deductionEvents...)
 	}
 	s.header.MoveCount = 0
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		r.PaidMs, r.UnpaidMs, r.CarriedUnpaidMs, r.load = 0, 0, 0, 0
 	}
 	s.pay.StartEpoch()
@@ -105,11 +106,8 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 		current.EndedPeriods, current.ReportedServiceMs, current.CarriedServiceMs = nil, 0, 0
 		s.pay.StartStreamEpoch(current.StreamState)
 		s.expireAudiences(current)
-		current.updateWeight()
-		for _, relayID := range current.Record.RelayIds {
-			if relayID != 0 {
-				s.relays[relayID-1].load += current.Weight
-			}
+		if s.rules.version < 4 { // Only rules 1 use the weights, but earlier snapshots store them.
+			s.updateLoads(current)
 		}
 		if appliesUpdates {
 			s.applyDeferredSettings(current)
@@ -132,7 +130,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 
 // startAbsenceRules removes absent relays from the pool at the launch and gives each a whole permitted outage.
 func (s *State) startAbsenceRules() {
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		if r.Record.Absent {
 			s.indexRelay(r, s.unindexRelay(r))
 			s.startOutage(r)
@@ -142,7 +140,7 @@ func (s *State) startAbsenceRules() {
 
 func (s *State) freezeMembership() {
 	membership := &apiv1.Membership{Epoch: s.header.Epoch}
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		if r.isMember() && r.getBondedStake() > 0 {
 			membership.RelayIds = append(membership.RelayIds, r.Record.Id)
 			membership.Stakes = append(membership.Stakes, r.getBondedStake())

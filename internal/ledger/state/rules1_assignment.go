@@ -129,3 +129,13 @@ func (s *State) chooseMove(source, recipient *relay, draw drawSource) (moved *st
 	}
 	return moved, position
 }
+
+// updateLoads runs at the start of an epoch, when every load is 0.
+func (s *State) updateLoads(current *stream) {
+	current.updateWeight()
+	for _, relayID := range current.Record.RelayIds {
+		if holder := lookUp(s.relays, relayID); holder != nil {
+			holder.load += current.Weight
+		}
+	}
+}

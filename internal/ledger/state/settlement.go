@@ -13,7 +13,8 @@ import (
 // settlementBuilder holds one settlement's working arrays. The charges share three backing arrays, so that a
 // settlement makes a constant number of allocations.
 type settlementBuilder struct {
-	// Indexed by relay ID.
+	relays *table[relay]
+	// Indexed by the relay's row.
 	isSlashed []bool
 	earnings  []uint64
 	// roundingLosses is what rounding has cost each relay so far, in 1/fractionScale units.
@@ -26,6 +27,7 @@ type settlementBuilder struct {
 	relayAmounts []uint64
 	latePays     []latePay
 	// These belong to the stream that is being charged.
+	holderRows     [MaxRelayCount]int32
 	holderMs       [MaxRelayCount]int64
 	servicePeriods []servicePeriod
 	unpaidRelayIDs []uint32
@@ -34,6 +36,7 @@ type settlementBuilder struct {
 // servicePeriod is the time in one epoch for which a relay was both assigned to a stream and present.
 type servicePeriod struct {
 	relayID uint32
+	row     int32
 	paidMs  int64
 	// share is the relay's pay for it. fraction is what rounding down took, in 1/fractionScale units, until the share
 	// is rounded up.
@@ -47,22 +50,25 @@ const fractionScale = 1 << 20
 // settleEpoch charges every stream and makes at most one payment to each relay. No record can make it fail.
 func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	builder := settlementBuilder{
+		relays:            s.relays,
 		carriesRounding:   s.rules.carriesRounding,
 		listsUnpaidRelays: s.rules.listsUnpaidRelays,
-		isSlashed:         make([]bool, len(s.relays)+1),
-		earnings:          make([]uint64, len(s.relays)+1),
-		roundingLosses:    make([]int64, len(s.relays)+1),
+		isSlashed:         make([]bool, len(s.relays.elements)+1),
+		earnings:          make([]uint64, len(s.relays.elements)+1),
+		roundingLosses:    make([]int64, len(s.relays.elements)+1),
 		charges:           make([]apiv1.StreamCharge, 0, len(s.liveStreams)),
 		relayIDs:          make([]uint32, 0, s.totals.positionCount*9/8),
 		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	measureService := s.pay.MeasureEpoch()
-	for _, r := range s.relays {
-		builder.isSlashed[r.Record.Id] = r.Slashed
-		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
+	for index, r := range s.relays.elements {
+		builder.isSlashed[index+1], builder.roundingLosses[index+1] = r.Slashed, r.RoundingLoss
 	}
 	for charged := range iteratePrefetched(s.liveStreams, prefetchStreams) {
-		measureService(charged.StreamState, builder.holderMs[:])
+		for position, relayID := range charged.Record.RelayIds {
+			builder.holderRows[position] = s.relays.findRow(relayID)
+		}
+		measureService(charged.StreamState, builder.holderRows[:], builder.holderMs[:])
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
 		s.updatePositionLoad(charged)
 	}
@@ -86,10 +92,10 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	for index := range builder.charges {
 		settlement.Charges[index] = &builder.charges[index]
 	}
-	for _, r := range s.relays {
-		amount := builder.earnings[r.Record.Id]
+	for index, r := range s.relays.elements {
+		amount := builder.earnings[index+1]
 		if builder.carriesRounding {
-			r.RoundingLoss = builder.roundingLosses[r.Record.Id]
+			r.RoundingLoss = builder.roundingLosses[index+1]
 		}
 		s.payRelay(r, amount)
 		undecidedMs := s.pay.SumUndecidedMs(r.RelayState)
@@ -109,12 +115,12 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 
 // recordCharges records one movement for each sponsor, however many streams it has.
 func (s *State) recordCharges(charges []apiv1.StreamCharge) {
-	amounts := make([]uint64, len(s.sponsors))
+	amounts := make([]uint64, len(s.sponsors.elements))
 	for index := range charges {
 		amounts[charges[index].SponsorId-1] += charges[index].Amount
 	}
 	for index, amount := range amounts {
-		s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_CHARGE, amount, newDepositHolding(s.sponsors[index], 0), newSettlementHolding())
+		s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_CHARGE, amount, newDepositHolding(s.sponsors.elements[index], 0), newSettlementHolding())
 	}
 }
 
@@ -145,7 +151,7 @@ func (b *settlementBuilder) collectServicePeriods(charged *stream, price *statep
 	b.servicePeriods = b.servicePeriods[:0]
 	for position, relayID := range charged.Record.RelayIds {
 		if paidMs := b.holderMs[position]; paidMs > 0 && price == nil {
-			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: relayID, paidMs: paidMs})
+			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: relayID, row: b.holderRows[position], paidMs: paidMs})
 			totalMs += paidMs
 		}
 	}
@@ -158,7 +164,7 @@ func (b *settlementBuilder) collectServicePeriods(charged *stream, price *statep
 		if index := slices.IndexFunc(b.servicePeriods[:holderCount], func(t servicePeriod) bool { return t.relayID == ended.RelayId }); index >= 0 {
 			b.servicePeriods[index].paidMs += ended.PaidMs
 		} else {
-			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: ended.RelayId, paidMs: ended.PaidMs})
+			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: ended.RelayId, row: b.relays.findRow(ended.RelayId), paidMs: ended.PaidMs})
 		}
 	}
 	return totalMs
@@ -177,20 +183,20 @@ func (b *settlementBuilder) divideShares(payable protocol.Amount, totalMs, epoch
 		if remainder > 0 {
 			served.fraction = int64(max(1, protocol.Amount(fractionScale).Scale(remainder, totalMs)))
 		}
-		b.roundingLosses[served.relayID] += served.fraction
+		b.roundingLosses[served.row] += served.fraction
 	}
 	start := int(epoch % uint64(len(periods)))
 	for ; leftover > 0; leftover-- {
 		var best *servicePeriod
 		for _, part := range [2][]servicePeriod{periods[start:], periods[:start]} {
 			for index := range part {
-				if served := &part[index]; served.fraction > 0 && (best == nil || b.roundingLosses[served.relayID] > b.roundingLosses[best.relayID]) {
+				if served := &part[index]; served.fraction > 0 && (best == nil || b.roundingLosses[served.row] > b.roundingLosses[best.row]) {
 					best = served
 				}
 			}
 		}
 		best.share, best.fraction = best.share+1, 0
-		b.roundingLosses[best.relayID] -= fractionScale
+		b.roundingLosses[best.row] -= fractionScale
 	}
 }
 
@@ -236,7 +242,7 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 // noteLatePay follows payShares. A serviceEpoch of 0 is the current one.
 func (b *settlementBuilder) noteLatePay(sponsorID uint32, serviceEpoch uint64) {
 	for index := 0; serviceEpoch != 0 && index < len(b.servicePeriods); index++ {
-		if served := b.servicePeriods[index]; served.share > 0 && !b.isSlashed[served.relayID] {
+		if served := b.servicePeriods[index]; served.share > 0 && !b.isSlashed[served.row] {
 			b.latePays = append(b.latePays, latePay{served.relayID, sponsorID, serviceEpoch, uint64(served.share)})
 		}
 	}
@@ -251,13 +257,13 @@ func (b *settlementBuilder) payShares(record *apiv1.Stream, earned protocol.Amou
 	b.divideShares(payable, totalMs, epoch)
 	var forfeitedMs uint64
 	for _, served := range b.servicePeriods {
-		if b.isSlashed[served.relayID] {
+		if b.isSlashed[served.row] {
 			forfeitedMs += uint64(served.paidMs)
 			continue
 		}
 		share := uint64(served.share)
 		record.Deposit -= share
-		b.earnings[served.relayID] += share
+		b.earnings[served.row] += share
 		if index := slices.Index(listedIDs, served.relayID); index >= 0 {
 			b.relayAmounts[first+index] += share
 		} else if share > 0 {

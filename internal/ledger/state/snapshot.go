@@ -115,7 +115,7 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 			record.Kind = &statepb.SnapshotRecord_Publisher{Publisher: s.publishers[key]}
 			emit()
 		}
-		for _, stored := range s.sponsors {
+		for _, stored := range s.sponsors.elements {
 			record.Kind = &statepb.SnapshotRecord_Sponsor{Sponsor: stored.Sponsor}
 			if emit(); stored.keyEscrow != nil {
 				record.Kind = &statepb.SnapshotRecord_KeyEscrow{KeyEscrow: stored.keyEscrow}
@@ -126,11 +126,11 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 				emit()
 			}
 		}
-		for _, stored := range s.relays {
+		for _, stored := range s.relays.elements {
 			record.Kind = &statepb.SnapshotRecord_Relay{Relay: stored.RelayState}
 			emit()
 		}
-		for _, stored := range s.streams {
+		for _, stored := range s.streams.elements {
 			record.Kind = &statepb.SnapshotRecord_Stream{Stream: stored.StreamState}
 			emit()
 		}

@@ -63,7 +63,7 @@ func (s *State) admitSponsor(signer identity.PublicKey, admission *apiv1.AdmitSp
 			admitted.Name = admission.Name
 		}
 	case byName == nil:
-		admitted = s.addSponsor(&apiv1.Sponsor{Id: uint32(len(s.sponsors) + 1), Key: key.Bytes(), Name: admission.Name})
+		admitted = s.addSponsor(&apiv1.Sponsor{Id: uint32(len(s.sponsors.elements) + 1), Key: key.Bytes(), Name: admission.Name})
 	case s.isCorrectable(byName):
 		delete(s.sponsorsByKey, identity.PublicKey(byName.Key))
 		admitted, byName.Key = byName, key.Bytes()
@@ -88,7 +88,7 @@ func (s *State) isCorrectable(admitted *sponsor) bool {
 // to the same text.
 func (s *State) GetSponsorIDByName(name string) (id protocol.SponsorID) {
 	folded := FoldSponsorName(name)
-	for _, admitted := range s.sponsors {
+	for _, admitted := range s.sponsors.elements {
 		if admitted.Name == name || id == 0 && s.rules.foldsSponsorNames && FoldSponsorName(admitted.Name) == folded {
 			id = protocol.SponsorID(admitted.Id)
 		}

@@ -29,7 +29,7 @@ type sponsor struct {
 
 func (s *State) addSponsor(record *apiv1.Sponsor) *sponsor {
 	added := &sponsor{Sponsor: record, streamsByName: make(map[string]*stream), changeNumbers: new(statepb.SponsorChangeNumbers)}
-	s.sponsors = append(s.sponsors, added)
+	s.sponsors.add(added.Id, added)
 	s.indexSponsorKeys(added)
 	return added
 }

@@ -54,7 +54,7 @@ func (s *State) reduceStake(signer identity.PublicKey, request *apiv1.ReduceStak
 
 // returnDueStakes runs at the start of an epoch. A relay that has left or was ejected withdraws its stake as a whole.
 func (s *State) returnDueStakes() {
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		if r.Record.UnbondingStake == 0 || !r.IsBonded() || s.getCourtRules().holdsAllPay(r) {
 			continue
 		}

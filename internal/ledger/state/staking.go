@@ -37,8 +37,8 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 		return nil, rejectRetiredNodeKey(nodeKey)
 	case join.Stake < s.parameters.MinStake:
 		return nil, transaction.Reject(transaction.Malformed, "stake is %d, min_stake is %d", join.Stake, s.parameters.MinStake)
-	case len(s.relays) >= MaxRelayIDs:
-		return nil, transaction.Reject(transaction.LimitExceeded, "network has used all %d relay IDs", MaxRelayIDs)
+	case s.relays.lastID >= s.rules.maxRelayID:
+		return nil, transaction.Reject(transaction.LimitExceeded, "network has used all %d relay IDs", s.rules.maxRelayID)
 	case s.totals.stakedRelayCount >= s.rules.maxStakedRelayCount:
 		return nil, transaction.Reject(transaction.LimitExceeded, "network has %d staked relays, the limit", s.totals.stakedRelayCount)
 	case !transaction.VerifyJoinProof(nodeKey, s.networkID, signer, join.NodeSignature):
@@ -49,7 +49,7 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 		return nil, transaction.Reject(transaction.InsufficientFunds,
 			"account %s has balance %d, needs the stake of %d and a bond of %d", signer, balance, join.Stake, bond)
 	}
-	fee := s.getRegistrationFee(s.rules.relayIDPrice, len(s.relays), 1)
+	fee := s.getRegistrationFee(s.rules.relayIDPrice, len(s.relays.elements), 1)
 	if remainder := s.balances[signer] - join.Stake - bond; remainder < fee {
 		return nil, transaction.Reject(transaction.InsufficientFunds,
 			"account %s has balance %d after the stake and the bond, needs a registration fee of %d", signer, remainder, fee)
@@ -61,7 +61,7 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 	neverSeen := s.header.Epoch > 0
 	joined := s.addRelay(&statepb.RelayState{
 		Record: &apiv1.Relay{
-			Id:           uint32(len(s.relays) + 1),
+			Id:           s.relays.lastID + 1,
 			OwnerKey:     signer.Bytes(),
 			NodeKey:      nodeKey.Bytes(),
 			Address:      join.Address,
@@ -159,7 +159,7 @@ func (s *State) changeCapacity(record *apiv1.Relay, declared uint32) {
 
 // applyDueCapacities runs at the start of an epoch.
 func (s *State) applyDueCapacities() {
-	for _, r := range s.relays {
+	for _, r := range s.relays.elements {
 		if record := r.Record; record.NextCapacity != 0 && s.header.Epoch >= record.NextCapacityEpoch {
 			record.Capacity, record.NextCapacity, record.NextCapacityEpoch = record.NextCapacity, 0, 0
 			s.markEndpointChanged(r)

@@ -28,14 +28,14 @@ type State struct {
 	networkID  protocol.NetworkID
 	supply     uint64
 
-	// A snapshot stores these fields. Element i of a slice has ID i+1.
+	// A snapshot stores these fields.
 	header   *statepb.StateHeader
 	balances map[identity.PublicKey]uint64
 	// usedFreeUnits holds the free fee units that each key has used in the current period.
 	usedFreeUnits map[identity.PublicKey]uint64
-	sponsors      []*sponsor
-	relays        []*relay
-	streams       []*stream
+	sponsors      *table[sponsor]
+	relays        *table[relay]
+	streams       *table[stream]
 	publishers    map[identity.PublicKey]*statepb.PublisherRecord
 	requests      requestWindow
 	court         *court.Court
@@ -128,6 +128,9 @@ func newEmptyState(initial *apiv1.Genesis) (*State, error) {
 		balances:           make(map[identity.PublicKey]uint64),
 		usedFreeUnits:      make(map[identity.PublicKey]uint64),
 		supply:             supply,
+		sponsors:           new(table[sponsor]),
+		relays:             new(table[relay]),
+		streams:            new(table[stream]),
 		publishers:         make(map[identity.PublicKey]*statepb.PublisherRecord),
 		liveStreamCounts:   make(map[identity.PublicKey]int),
 		stakedRelayCounts:  make(map[identity.PublicKey]int),
@@ -143,14 +146,6 @@ func newEmptyState(initial *apiv1.Genesis) (*State, error) {
 		undatedRunLogs:     make(idSet[protocol.StreamID]),
 		starvedStreams:     make(idSet[protocol.StreamID]),
 	}, nil
-}
-
-// lookUp returns the element with the given dense ID, or nil.
-func lookUp[Element any, ID ~uint32](elements []*Element, id ID) *Element {
-	if id == 0 || int(id) > len(elements) {
-		return nil
-	}
-	return elements[id-1]
 }
 
 // SetBeaconState gives the rules the immutable state of key generation as of the next entry.

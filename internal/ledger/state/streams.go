@@ -44,7 +44,7 @@ func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stre
 	predecessor := owner.streamsByName[settings.Name]
 	opened := s.addStream(&statepb.StreamState{
 		Record: &apiv1.Stream{
-			Id:        uint32(len(s.streams) + 1),
+			Id:        s.streams.lastID + 1,
 			SponsorId: owner.Id,
 			Settings:  settings.CloneVT(),
 			Status:    apiv1.StreamStatus_STREAM_STATUS_OPEN,
@@ -64,7 +64,7 @@ func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stre
 // addStream stores a new or restored stream and enters it in every index.
 func (s *State) addStream(stored *statepb.StreamState) *stream {
 	added := &stream{StreamState: stored}
-	s.streams = append(s.streams, added)
+	s.streams.add(added.Record.Id, added)
 	owner, settings := lookUp(s.sponsors, added.Record.SponsorId), added.Record.Settings
 	owner.streamIDs = append(owner.streamIDs, added.getID())
 	owner.streamsByName[settings.Name] = added
@@ -169,6 +169,9 @@ func (s *State) stopStream(closed *stream) {
 	record := closed.Record
 	if s.rules.keepsLastRelays {
 		closed.LastRelayIds = slices.Clone(record.RelayIds)
+	}
+	if s.rules.version >= removalRulesVersion {
+		closed.ClosedAtMs = s.header.TimeMs
 	}
 	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--

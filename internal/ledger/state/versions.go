@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -27,6 +29,7 @@ type ruleSet struct {
 
 	relayIDPrice, streamIDPrice idPrice
 	maxStakedRelayCount         int
+	maxRelayID                  uint32
 	maxEventBytes               int
 	// maxRequestCount is 0 for no limit.
 	maxRequestCount int
@@ -117,6 +120,7 @@ func getRuleSet(version uint32) *ruleSet {
 			checkRepeatedOrder:  checkVersion1RepeatedOrder,
 			relayIDPrice:        freeIDs,
 			streamIDPrice:       freeIDs,
+			maxRelayID:          MaxRelayIDs,
 			maxStakedRelayCount: MaxRelayIDs,
 			maxEventBytes:       maxVersion1EventBytes,
 		}
@@ -131,6 +135,7 @@ func getRuleSet(version uint32) *ruleSet {
 			checkRepeatedOrder:  CheckRepeatedOrder,
 			relayIDPrice:        relayIDPrice,
 			streamIDPrice:       streamIDPrice,
+			maxRelayID:          MaxRelayIDs,
 			maxStakedRelayCount: MaxStakedRelayCount,
 			maxEventBytes:       maxEventBytes,
 
@@ -182,6 +187,7 @@ func getRuleSet(version uint32) *ruleSet {
 	case 4:
 		rules := getRuleSet(3)
 		rules.version = 4
+		rules.maxRelayID = math.MaxUint32
 		rules.maxRequestCount = maxRequestCount
 		rules.activate = (*State).activateRules4
 		rules.parseTransaction = transaction.ParseStrictly
@@ -267,4 +273,5 @@ func (s *State) activateRules3() {
 func (s *State) activateRules4() {
 	s.activateEvidence()
 	s.activateCourtRules4()
+	s.dateClosedStreams()
 }

@@ -87,7 +87,7 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 		return slices.Contains(r.FindSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
 	}
 	if slices.ContainsFunc(batch.Claims, func(claim *apiv1.WithholdingClaim) bool { return remembersBatch(lookUp(s.relays, claim.RelayId)) }) ||
-		s.rules.ignoresReusedBatchIDs && slices.ContainsFunc(s.relays, remembersBatch) {
+		s.rules.ignoresReusedBatchIDs && slices.ContainsFunc(s.relays.elements, remembersBatch) {
 		return nil
 	}
 	var deductions []*apiv1.PayDeduction

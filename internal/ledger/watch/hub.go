@@ -101,6 +101,12 @@ func (h *Hub) Record(version uint64, changes *state.Changes, events []*apiv1.Eve
 		if closed := event.GetCaseClosed(); closed != nil {
 			h.closedCases.Add(protocol.CaseID(closed.Id), closed)
 		}
+		for _, removed := range event.GetRecordsRemoved().GetRelays() {
+			delete(h.relayVersions, protocol.RelayID(removed.Id))
+		}
+		for _, removed := range event.GetRecordsRemoved().GetStreams() {
+			delete(h.streamVersions, protocol.StreamID(removed.Id))
+		}
 	}
 
 	epochChanged := h.epoch != h.state.GetEpoch()
@@ -151,19 +157,14 @@ func (h *Hub) wakeKey(key []byte) {
 	}
 }
 
-// versionTable maps a dense ID to the version of its last change; 0 means no change since the last Reset.
-type versionTable[ID ~uint32] []uint64
+// versionTable maps an ID to the version of its last change; 0 means no change since the last Reset.
+type versionTable[ID ~uint32] map[ID]uint64
 
 func (t *versionTable[ID]) set(id ID, version uint64) {
-	if missing := int(id) + 1 - len(*t); missing > 0 {
-		*t = append(*t, make([]uint64, missing)...)
+	if *t == nil {
+		*t = versionTable[ID]{}
 	}
 	(*t)[id] = version
 }
 
-func (t versionTable[ID]) get(id ID) uint64 {
-	if int(id) >= len(t) {
-		return 0
-	}
-	return t[id]
-}
+func (t versionTable[ID]) get(id ID) uint64 { return t[id] }

@@ -63,8 +63,9 @@ type Rules interface {
 }
 
 // MeasureService stores in holderMs, by position, the time that a settlement pays each present holder at the present price.
+// holderRows has 1 plus each holder's index in IterateRelays, or 0 for a vacant position.
 // It completes the stream's ended_periods, reported_service_ms and carried_service_ms with all other time.
-type MeasureService func(charged *statepb.StreamState, holderMs []int64)
+type MeasureService func(charged *statepb.StreamState, holderRows []int32, holderMs []int64)
 
 // OpenTenure is time for which a relay held a position, and that the rules before an activation have not paid but still could.
 type OpenTenure struct {

@@ -73,7 +73,11 @@ type StateHeader struct {
 	// Rules 4. The times for which publishers should report service, oldest first. They hold the horizon back.
 	EvidenceGaps []*UnobservedPeriod `protobuf:"bytes,101,rep,name=evidence_gaps,json=evidenceGaps,proto3" json:"evidence_gaps,omitempty"`
 	// Rules 4. The reported slots that end after the horizon, oldest first.
-	OpenSlots     []*OpenSlot `protobuf:"bytes,102,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty"`
+	OpenSlots []*OpenSlot `protobuf:"bytes,102,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty"`
+	// Rules 4. The last epoch in which ended records were looked for, and the highest IDs when some were last removed.
+	RemovalEpoch  uint64 `protobuf:"varint,103,opt,name=removal_epoch,json=removalEpoch,proto3" json:"removal_epoch,omitempty"`
+	LastRelayId   uint32 `protobuf:"varint,104,opt,name=last_relay_id,json=lastRelayId,proto3" json:"last_relay_id,omitempty"`
+	LastStreamId  uint32 `protobuf:"varint,105,opt,name=last_stream_id,json=lastStreamId,proto3" json:"last_stream_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +334,27 @@ func (x *StateHeader) GetOpenSlots() []*OpenSlot {
 		return x.OpenSlots
 	}
 	return nil
+}
+
+func (x *StateHeader) GetRemovalEpoch() uint64 {
+	if x != nil {
+		return x.RemovalEpoch
+	}
+	return 0
+}
+
+func (x *StateHeader) GetLastRelayId() uint32 {
+	if x != nil {
+		return x.LastRelayId
+	}
+	return 0
+}
+
+func (x *StateHeader) GetLastStreamId() uint32 {
+	if x != nil {
+		return x.LastStreamId
+	}
+	return 0
 }
 
 // OpenSlot tallies the members' Sightings of one slot, in bitmaps like theirs.
@@ -1755,8 +1780,10 @@ type StreamState struct {
 	// Rules 4. What the last settlement found after the horizon, and what has been added since.
 	Tenures         []*Tenure          `protobuf:"bytes,100,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	ReportedService []*ReportedService `protobuf:"bytes,101,rep,name=reported_service,json=reportedService,proto3" json:"reported_service,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Rules 4.
+	ClosedAtMs    int64 `protobuf:"varint,102,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1976,6 +2003,13 @@ func (x *StreamState) GetReportedService() []*ReportedService {
 		return x.ReportedService
 	}
 	return nil
+}
+
+func (x *StreamState) GetClosedAtMs() int64 {
+	if x != nil {
+		return x.ClosedAtMs
+	}
+	return 0
 }
 
 // Tenure is the ended time for which a relay held a position at one price. times is a timeset.Set.
@@ -2896,7 +2930,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x80\f\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xef\f\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2935,7 +2969,10 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"horizon_ms\x18d \x01(\x03R\thorizonMs\x12D\n" +
 	"\revidence_gaps\x18e \x03(\v2\x1f.streamjury.v1.UnobservedPeriodR\fevidenceGaps\x126\n" +
 	"\n" +
-	"open_slots\x18f \x03(\v2\x17.streamjury.v1.OpenSlotR\topenSlots\"\x80\x01\n" +
+	"open_slots\x18f \x03(\v2\x17.streamjury.v1.OpenSlotR\topenSlots\x12#\n" +
+	"\rremoval_epoch\x18g \x01(\x04R\fremovalEpoch\x12\"\n" +
+	"\rlast_relay_id\x18h \x01(\rR\vlastRelayId\x12$\n" +
+	"\x0elast_stream_id\x18i \x01(\rR\flastStreamId\"\x80\x01\n" +
 	"\bOpenSlot\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1f\n" +
 	"\vseen_bitmap\x18\x02 \x01(\fR\n" +
@@ -3056,8 +3093,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xee\n" +
-	"\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\x90\v\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -3087,7 +3123,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\arun_log\x18< \x01(\v2\x15.streamjury.v1.RunLogR\x06runLog\x129\n" +
 	"\x19max_offline_change_number\x18= \x01(\x04R\x16maxOfflineChangeNumber\x12/\n" +
 	"\atenures\x18d \x03(\v2\x15.streamjury.v1.TenureR\atenures\x12I\n" +
-	"\x10reported_service\x18e \x03(\v2\x1e.streamjury.v1.ReportedServiceR\x0freportedServiceJ\x04\b\r\x10\x0e\"e\n" +
+	"\x10reported_service\x18e \x03(\v2\x1e.streamjury.v1.ReportedServiceR\x0freportedService\x12 \n" +
+	"\fclosed_at_ms\x18f \x01(\x03R\n" +
+	"closedAtMsJ\x04\b\r\x10\x0e\"e\n" +
 	"\x06Tenure\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05times\x18\x02 \x03(\x03R\x05times\x12*\n" +

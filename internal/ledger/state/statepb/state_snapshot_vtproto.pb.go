@@ -49,6 +49,9 @@ func (m *StateHeader) CloneVT() *StateHeader {
 	r.AdminChangeNumber = m.AdminChangeNumber
 	r.RestoredAtMs = m.RestoredAtMs
 	r.HorizonMs = m.HorizonMs
+	r.RemovalEpoch = m.RemovalEpoch
+	r.LastRelayId = m.LastRelayId
+	r.LastStreamId = m.LastStreamId
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*v1.LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -615,6 +618,7 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.CreationChangeNumber = m.CreationChangeNumber
 	r.RunLog = m.RunLog.CloneVT()
 	r.MaxOfflineChangeNumber = m.MaxOfflineChangeNumber
+	r.ClosedAtMs = m.ClosedAtMs
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1267,6 +1271,15 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 				return false
 			}
 		}
+	}
+	if this.RemovalEpoch != that.RemovalEpoch {
+		return false
+	}
+	if this.LastRelayId != that.LastRelayId {
+		return false
+	}
+	if this.LastStreamId != that.LastStreamId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2200,6 +2213,9 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 			}
 		}
 	}
+	if this.ClosedAtMs != that.ClosedAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2871,6 +2887,27 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastStreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStreamId))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LastRelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRelayId))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.RemovalEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.OpenSlots) > 0 {
 		for iNdEx := len(m.OpenSlots) - 1; iNdEx >= 0; iNdEx-- {
@@ -4484,6 +4521,13 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClosedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.ReportedService) > 0 {
 		for iNdEx := len(m.ReportedService) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReportedService[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5781,6 +5825,15 @@ func (m *StateHeader) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RemovalEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalEpoch))
+	}
+	if m.LastRelayId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRelayId))
+	}
+	if m.LastStreamId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastStreamId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6413,6 +6466,9 @@ func (m *StreamState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClosedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7630,6 +7686,63 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalEpoch", wireType)
+			}
+			m.RemovalEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRelayId", wireType)
+			}
+			m.LastRelayId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRelayId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStreamId", wireType)
+			}
+			m.LastStreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastStreamId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11783,6 +11896,25 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAtMs", wireType)
+			}
+			m.ClosedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClosedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,8 +18,8 @@ type measurement struct {
 	*Rules
 	startMs, endMs int64
 	outages        set
-	// usualMs has the unsettled time of each relay that needs nothing else: it all lies in this epoch, and none is still open.
-	usualMs map[uint32]int64
+	// usualMs has, by row, the unsettled time of a relay if it all lies in this epoch and none is still open, and otherwise -1.
+	usualMs []int64
 	// The time that only reports pay, now and at the last settlement, over the streams that have been measured so far.
 	reportedNow, reportedBefore map[sponsorPayKey]set
 }
@@ -30,7 +30,7 @@ func (*Rules) EndEpoch() {}
 
 func (s *Rules) MeasureEpoch() pay.MeasureService {
 	m := &measurement{
-		Rules: s, startMs: s.getEpochStartMs(s.header.Epoch), endMs: s.header.TimeMs, usualMs: make(map[uint32]int64, len(s.presenceIndex.relays)),
+		Rules: s, startMs: s.getEpochStartMs(s.header.Epoch), endMs: s.header.TimeMs, usualMs: []int64{0},
 		reportedNow: map[sponsorPayKey]set{}, reportedBefore: map[sponsorPayKey]set{},
 	}
 	for _, outage := range s.header.UnobservedPeriods {
@@ -57,9 +57,11 @@ func (m *measurement) hasOpenTime(r *relay) bool {
 // as undecided, because its reports may only be late.
 func (m *measurement) measureRelay(r *relay) {
 	unsettled := m.getUnsettledTime(r)
-	if unsettled.CountWithin(0, m.startMs) == 0 && !m.hasOpenTime(r) {
-		m.usualMs[r.Record.Id] = unsettled.Count()
+	usualMs := unsettled.Count()
+	if unsettled.CountWithin(0, m.startMs) > 0 || m.hasOpenTime(r) {
+		usualMs = -1
 	}
+	m.usualMs = append(m.usualMs, usualMs)
 	paid := unsettled.Intersect(r.ServingTime)
 	r.PaidMs = paid.CountWithin(m.startMs, m.endMs)
 	unpaid := set(r.TrackedTime).Clip(m.startMs, m.endMs).Subtract(paid).Subtract(m.outages)
@@ -97,10 +99,10 @@ func (m *measurement) countByEpochPay(times set) iter.Seq2[uint64, int64] {
 	}
 }
 
-func (m *measurement) measureStream(charged *stream, holderMs []int64) {
+func (m *measurement) measureStream(charged *stream, holderRows []int32, holderMs []int64) {
 	for position, relayID := range charged.Record.RelayIds {
-		usualMs, isUsual := m.usualMs[relayID]
-		if holderMs[position] = 0; isUsual && charged.PeriodStarts[position] <= m.startMs && len(charged.ReportedService) == 0 {
+		usualMs := m.usualMs[holderRows[position]]
+		if holderMs[position] = 0; usualMs >= 0 && charged.PeriodStarts[position] <= m.startMs && len(charged.ReportedService) == 0 {
 			holderMs[position] = usualMs
 		} else if relayID != 0 {
 			m.measureTenure(charged, relayID, timeset.New(charged.PeriodStarts[position], m.endMs), nil)
@@ -174,6 +176,9 @@ func (s *Rules) StartEpoch() {
 	keepFromMs := min(s.header.HorizonMs, s.getEpochStartMs(s.ledger.GetOldestDeductibleEpoch())-rules.WindowEpochs*s.parameters.EpochMs)
 	for r := range s.ledger.IterateRelays() {
 		r.CarriedUnpaidMs, r.UndecidedMs = r.UndecidedMs, 0 // The next settlement subtracts the part that it pays.
+		if periods := r.Court.GetUnpaidPeriods(); len(periods) > 1 { // The covered time replaces the earlier ones.
+			r.Court.UnpaidPeriods = slices.Delete(periods, 0, len(periods)-1)
+		}
 		r.SettledTime = set(r.CoveredTime).Clip(0, s.header.TimeMs).Union(r.SettledTime)
 		for _, times := range []*[]int64{&r.CoveredTime, &r.SettledTime, &r.TrackedTime, &r.ServingTime, &r.MaintenanceTime} {
 			*times = set(*times).DropBefore(keepFromMs)

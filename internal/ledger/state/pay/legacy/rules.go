@@ -94,13 +94,13 @@ func (s *Rules) EndEpoch() { s.expireInterruptedTime() }
 func (s *Rules) MeasureEpoch() pay.MeasureService {
 	s.closeClocks()
 	s.expireReclaimableTime()
-	paidMsByID := []int64{0} // These rules remove no relay, so the IDs are dense.
+	paidMsByRow := []int64{0}
 	for r := range s.ledger.IterateRelays() {
-		paidMsByID = append(paidMsByID, r.PaidMs)
+		paidMsByRow = append(paidMsByRow, r.PaidMs)
 	}
-	return func(charged *stream, holderMs []int64) {
-		for position, relayID := range charged.Record.RelayIds {
-			holderMs[position] = paidMsByID[relayID] - charged.PeriodStarts[position]
+	return func(charged *stream, holderRows []int32, holderMs []int64) {
+		for position := range charged.Record.RelayIds {
+			holderMs[position] = paidMsByRow[holderRows[position]] - charged.PeriodStarts[position]
 		}
 	}
 }
