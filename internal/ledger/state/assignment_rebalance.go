@@ -32,18 +32,21 @@ func (p *assignmentPlanner) rebalancePay(moveLimit uint64) {
 	}
 }
 
+// indexPositions fills compact lists first, because the candidates' own records do not fit a cache.
 func (p *assignmentPlanner) indexPositions() {
-	candidatesByID := make(map[uint32]*candidate, len(p.candidates))
-	for index := range p.candidates {
-		holder := &p.candidates[index]
-		candidatesByID[holder.RelayId], holder.streamIndexes = holder, make([]uint32, 0, min(holder.PositionCount, uint64(len(p.streams))))
+	indexesByID, lists := make(map[uint32]int32, len(p.candidates)), make([][]uint32, len(p.candidates))
+	for index, holder := range p.candidates {
+		indexesByID[holder.RelayId], lists[index] = int32(index), make([]uint32, 0, min(holder.PositionCount, uint64(len(p.streams))))
 	}
 	for streamIndex, held := range p.streams {
 		for _, relayID := range held.RelayIds {
-			if holder := candidatesByID[relayID]; holder != nil {
-				holder.streamIndexes = append(holder.streamIndexes, uint32(streamIndex))
+			if index, isCandidate := indexesByID[relayID]; isCandidate {
+				lists[index] = append(lists[index], uint32(streamIndex))
 			}
 		}
+	}
+	for index := range p.candidates {
+		p.candidates[index].streamIndexes = lists[index]
 	}
 }
 

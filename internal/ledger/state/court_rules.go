@@ -24,8 +24,6 @@ type courtRules interface {
 	startNotice(r *relay) (noticeMs int64, err error)
 	advanceNotice(r *relay)
 
-	// recordSponsorPay takes a settlement's charges before any relay is paid.
-	recordSponsorPay(charges []apiv1.StreamCharge)
 	// recordIncome takes the relay's whole income of the epoch that is being settled.
 	recordIncome(r *relay, amount uint64)
 	holdsAllPay(r *relay) bool

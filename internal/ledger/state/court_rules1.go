@@ -121,8 +121,6 @@ func (s courtRules1) applyVerdict(r *relay, verdict apiv1.Verdict, _ int64) {
 	}
 }
 
-func (courtRules1) recordSponsorPay([]apiv1.StreamCharge) {}
-
 func (s courtRules1) recordIncome(r *relay, amount uint64) {
 	r.RecentPay[s.header.Epoch%collateralEpochs] = amount
 }

@@ -87,18 +87,33 @@ func (s *State) ensureEpochPay(r *relay) *apiv1.EpochPay {
 	return stored.Epochs[len(stored.Epochs)-1]
 }
 
-func (s courtRules2) recordSponsorPay(charges []apiv1.StreamCharge) {
-	// A relay's streams mostly have one sponsor, so its last record is nearly always the one needed.
-	lastPay := make([]*apiv1.SponsorPay, len(s.relays.elements)+1)
+// recordSponsorPay takes a settlement's charges before any relay is paid, and the row of each of their relays in turn.
+func (s *State) recordSponsorPay(charges []apiv1.StreamCharge, relayRows []int32) {
+	// A relay's streams mostly have one sponsor, so its shares add up here until the sponsor changes.
+	type pendingPay struct {
+		sponsorID uint32
+		amount    uint64
+	}
+	pendingByRow := make([]pendingPay, len(s.relays.elements)+1)
+	flushPay := func(row int32) {
+		if pending := pendingByRow[row]; pending.sponsorID != 0 {
+			s.ensureSponsorPay(s.relays.elements[row-1], pending.sponsorID).Amount += pending.amount
+		}
+	}
 	for index := range charges {
 		charge := &charges[index]
-		for position, relayID := range charge.RelayIds {
-			row := s.relays.findRow(relayID)
-			if lastPay[row].GetSponsorId() != charge.SponsorId {
-				lastPay[row] = s.ensureSponsorPay(lookUp(s.relays, relayID), charge.SponsorId)
+		for position, amount := range charge.RelayAmounts {
+			row := relayRows[position]
+			if pendingByRow[row].sponsorID != charge.SponsorId {
+				flushPay(row)
+				pendingByRow[row] = pendingPay{sponsorID: charge.SponsorId}
 			}
-			lastPay[row].Amount += charge.RelayAmounts[position]
+			pendingByRow[row].amount += amount
 		}
+		relayRows = relayRows[len(charge.RelayAmounts):]
+	}
+	for row := range pendingByRow {
+		flushPay(int32(row))
 	}
 }
 

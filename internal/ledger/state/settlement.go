@@ -10,7 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// settlementBuilder holds one settlement's working arrays. The charges share three backing arrays, so that a
+// settlementBuilder holds one settlement's working arrays. The charges share four backing arrays, so that a
 // settlement makes a constant number of allocations.
 type settlementBuilder struct {
 	relays *table[relay]
@@ -24,6 +24,7 @@ type settlementBuilder struct {
 
 	charges      []apiv1.StreamCharge
 	relayIDs     []uint32
+	relayRows    []int32
 	relayAmounts []uint64
 	latePays     []latePay
 	// These belong to the stream that is being charged.
@@ -58,12 +59,15 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		roundingLosses:    make([]int64, len(s.relays.elements)+1),
 		charges:           make([]apiv1.StreamCharge, 0, len(s.liveStreams)),
 		relayIDs:          make([]uint32, 0, s.totals.positionCount*9/8),
+		relayRows:         make([]int32, 0, s.totals.positionCount*9/8),
 		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	measureService := s.pay.MeasureEpoch()
+	isPresent := make([]bool, len(s.relays.elements)+1)
 	for index, r := range s.relays.elements {
-		builder.isSlashed[index+1], builder.roundingLosses[index+1] = r.Slashed, r.RoundingLoss
+		builder.isSlashed[index+1], builder.roundingLosses[index+1], isPresent[index+1] = r.Slashed, r.RoundingLoss, !r.Record.Absent
 	}
+	var deliveries uint64
 	for charged := range iteratePrefetched(s.liveStreams, prefetchStreams) {
 		for position, relayID := range charged.Record.RelayIds {
 			builder.holderRows[position] = s.relays.findRow(relayID)
@@ -71,9 +75,12 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		measureService(charged.StreamState, builder.holderRows[:], builder.holderMs[:])
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
 		s.updatePositionLoad(charged)
+		deliveries += s.sumCurrentDeliveries(charged, builder.holderRows[:], isPresent)
 	}
 	s.recordCharges(builder.charges)
-	s.getCourtRules().recordSponsorPay(builder.charges)
+	if s.rules.version >= 2 {
+		s.recordSponsorPay(builder.charges, builder.relayRows)
+	}
 	for _, late := range builder.latePays {
 		s.moveLatePay(late)
 	}
@@ -87,7 +94,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		Charges:      make([]*apiv1.StreamCharge, len(builder.charges)),
 	}
 	if s.rules.recordsReportTimes {
-		settlement.DeliveriesPerEpoch = s.sumCurrentDeliveries()
+		settlement.DeliveriesPerEpoch = deliveries
 	}
 	for index := range builder.charges {
 		settlement.Charges[index] = &builder.charges[index]
@@ -267,7 +274,7 @@ func (b *settlementBuilder) payShares(record *apiv1.Stream, earned protocol.Amou
 		if index := slices.Index(listedIDs, served.relayID); index >= 0 {
 			b.relayAmounts[first+index] += share
 		} else if share > 0 {
-			b.relayIDs, b.relayAmounts = append(b.relayIDs, served.relayID), append(b.relayAmounts, share)
+			b.relayIDs, b.relayRows, b.relayAmounts = append(b.relayIDs, served.relayID), append(b.relayRows, served.row), append(b.relayAmounts, share)
 		} else if b.listsUnpaidRelays && payable < earned && !slices.Contains(b.unpaidRelayIDs, served.relayID) {
 			b.unpaidRelayIDs = append(b.unpaidRelayIDs, served.relayID)
 		}

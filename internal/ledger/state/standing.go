@@ -31,14 +31,7 @@ func (s *State) ObserveStream(id protocol.StreamID) StreamObservation {
 	if observed == nil {
 		return StreamObservation{}
 	}
-	result := s.observeTraffic(observed)
-	result.ServedMs = s.pay.CountServedMs(observed.StreamState)
-	return result
-}
-
-// observeTraffic leaves out ServedMs.
-func (s *State) observeTraffic(observed *stream) StreamObservation {
-	result := StreamObservation{Record: observed.Record, HasReportTimes: s.rules.recordsReportTimes}
+	result := StreamObservation{Record: observed.Record, HasReportTimes: s.rules.recordsReportTimes, ServedMs: s.pay.CountServedMs(observed.StreamState)}
 	result.RateReportedAtMs, result.AudienceReportedAtMs = s.getConfirmationTimesMs(observed.Record)
 	result.IsRateCurrent, result.IsAudienceCurrent = s.isReportCurrent(result.RateReportedAtMs), s.isReportCurrent(result.AudienceReportedAtMs)
 	if last := runlog.GetLastRun(observed.RunLog); last != nil {
@@ -70,10 +63,15 @@ func (s *State) isReportCurrent(reportedAtMs int64) bool {
 	return reportedAtMs != 0 && s.header.TimeMs-reportedAtMs <= genesis.GetReportLifetime(protocol.GetEpochLength(s.parameters)).Milliseconds()
 }
 
-func (s *State) sumCurrentDeliveries() (deliveries uint64) {
-	for live := range iteratePrefetched(s.liveStreams, prefetchStreams) {
-		if observed := s.observeTraffic(live); observed.IsRateCurrent && observed.IsAudienceCurrent {
-			deliveries += observed.ServedDeliveries
+// sumCurrentDeliveries returns the stream's ServedDeliveries if both of its reports are current, and otherwise 0. It reads
+// no relay's record, which a scan of all positions would mostly wait for.
+func (s *State) sumCurrentDeliveries(observed *stream, holderRows []int32, isPresentByRow []bool) (deliveries uint64) {
+	if rateMs, audienceMs := s.getConfirmationTimesMs(observed.Record); !s.isReportCurrent(rateMs) || !s.isReportCurrent(audienceMs) {
+		return 0
+	}
+	for position := range observed.Record.RelayIds {
+		if isPresentByRow[holderRows[position]] {
+			deliveries += observed.getPositionDeliveries(position)
 		}
 	}
 	return deliveries
