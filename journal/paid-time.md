@@ -33,6 +33,7 @@ A relay sends keepalives to five nodes instead of three.
 | A claim for an epoch without pay was dropped, and its late pay escaped it | A relay with open time gets an empty record of that sponsor's pay |
 | A liar could write one record for each bit, and a member and its replacement were two | 16 reports for each member and slot, and only present members count |
 | Order matters when a deposit runs out | Stated as a limit. A reserve for open streams would underpay every relay to protect a late one |
+| A later reading: adding a member to a ledger of one demanded two reports at once, and unpaid every relay until the new node had caught up | The reporters are the holders of the beacon's key |
 | A second horizon for members | Deleted; only the node's queue is bounded |
 
 ## Wrong guesses

@@ -126,10 +126,7 @@ func (s *State) checkMemberApprovals(change *apiv1.ChangeLedgerMembers) error {
 	if len(change.Approvals) > maxApprovalCount {
 		return transaction.Reject(transaction.LimitExceeded, "approvals has %d elements, limit is %d", len(change.Approvals), maxApprovalCount)
 	}
-	holders := s.header.Members
-	if s.beaconState != nil {
-		holders = beacon.ListKeyHolders(s.beaconState)
-	}
+	holders := s.listKeyHolders()
 	var holderIDs, approverIDs []uint64
 	for _, holder := range holders {
 		holderIDs = append(holderIDs, holder.Id)
@@ -156,4 +153,13 @@ func cloneMembers(members []*apiv1.LedgerMember) []*apiv1.LedgerMember {
 // GetLastMemberID returns the highest ID that a ledger member has ever had. Every added member has a higher one.
 func (s *State) GetLastMemberID() protocol.ReplicaID {
 	return protocol.ReplicaID(s.header.LastMemberId)
+}
+
+// listKeyHolders returns the members that run the ledger. One that is added or removed counts only from the next beacon key on,
+// which needs the new member's part.
+func (s *State) listKeyHolders() []*apiv1.LedgerMember {
+	if s.beaconState == nil {
+		return s.header.Members
+	}
+	return beacon.ListKeyHolders(s.beaconState)
 }

@@ -37,6 +37,8 @@ func (l payLedger) GetHeader() *statepb.StateHeader { return l.state.header }
 
 func (l payLedger) GetParameters() *apiv1.Parameters { return l.state.parameters }
 
+func (l payLedger) ListReporters() []*apiv1.LedgerMember { return l.state.listKeyHolders() }
+
 func (l payLedger) GetRelay(id uint32) *statepb.RelayState {
 	if found := lookUp(l.state.relays, id); found != nil {
 		return found.RelayState

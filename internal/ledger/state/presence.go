@@ -15,7 +15,7 @@ func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
 		return s.RecordDatedPresence(relayIDs, nil)
 	}
 	report := s.NewSightings(s.header.TimeMs, relayIDs)
-	for _, member := range s.header.Members {
+	for _, member := range s.listKeyHolders() {
 		_ = s.applySightings(member.Id, report) // A repeat within the slot adds nothing.
 	}
 	return s.takeOutcome()

@@ -15,6 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/pay/evidence"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 const (
@@ -72,7 +73,7 @@ func TestRefusedSightingsChangeNothing(t *testing.T) {
 	require.ErrorContains(t, recordSightings(network, 1, now, evidence.MaxReportsPerSlot+1), "16 times")
 	require.ErrorContains(t, recordSightings(network, 1, now, 1), "adds no sighting")
 	require.ErrorContains(t, recordSightings(network, 2, now.Add(-slotLength)), "adds no sighting")
-	require.ErrorContains(t, recordSightings(network, 4, now, 1), "no ledger member")
+	require.ErrorContains(t, recordSightings(network, 4, now, 1), "holds no share")
 	require.ErrorContains(t, recordSightings(network, 2, now.Add(-50*time.Second), 1), "evidence counts from")
 	require.ErrorContains(t, recordSightings(network, 2, math.MinInt64, 1), "evidence counts from")
 	require.ErrorIs(t, recordSightings(network, 2, now.Add(13*time.Second), 1), evidence.ErrFutureSlot)
@@ -290,4 +291,27 @@ func TestPaymentListsTheTimeAfterTheLastSightingAsUndecided(t *testing.T) {
 	require.True(t, getPayment(second, 1).EqualVT(&apiv1.Payment{RelayId: 1, Amount: 610}))
 	require.Equal(t, []int64{600_000, 10_000}, []int64{getPayment(second, 2).UnpaidMs, getPayment(second, 2).CarriedUnpaidMs})
 	require.EqualValues(t, 10_000, second.Charges[0].CarriedServiceMs)
+}
+
+// The added member has not started, or still replays the history, so it holds no share of the beacon's key.
+func TestMemberThatHasNotCaughtUpCostsNoPay(t *testing.T) {
+	for _, removedID := range []uint64{0, 1} {
+		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network.SetBeaconState(&apiv1.BeaconState{Active: &apiv1.KeySharing{Holders: network.GetLedgerMembers()}})
+		change := &apiv1.ChangeLedgerMembers{Add: genesis.NewMember(2, statetest.DeriveKey("ledger 2"), "a:1", "a:2"), RemoveId: removedID}
+		transaction.ApproveMemberChange(change, network.GetNetworkID(), statetest.DeriveKey("ledger 1"))
+		network.MustSubmit(admin, change)
+		for range slotsPerEpoch {
+			sealRounds(network, slotLength)
+			require.NoError(t, recordSightings(network, 1, network.GetTime(), 1, 2, 3, 4, 5))
+		}
+		require.Equal(t, slices.Repeat([]uint64{600}, 5), listTotalPaid(network))
+
+		network.SetBeaconState(&apiv1.BeaconState{Active: &apiv1.KeySharing{Holders: network.GetLedgerMembers()}})
+		for range slotsPerEpoch {
+			sealRounds(network, slotLength)
+			_ = recordSightings(network, 1, network.GetTime(), 1, 2, 3, 4, 5)
+		}
+		require.Equal(t, slices.Repeat([]uint64{620}, 5), listTotalPaid(network), "member 1 alone counts no longer")
+	}
 }

@@ -78,6 +78,8 @@ type OpenTenure struct {
 type Ledger interface {
 	GetHeader() *statepb.StateHeader
 	GetParameters() *apiv1.Parameters
+	// ListReporters returns the ledger members whose sightings count.
+	ListReporters() []*apiv1.LedgerMember
 	GetRelay(id uint32) *statepb.RelayState
 	GetStream(id uint32) *statepb.StreamState
 	// IterateRelays, IterateStreams and IteratePositions ascend by ID.

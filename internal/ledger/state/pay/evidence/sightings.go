@@ -48,8 +48,8 @@ func (s *Rules) RecordSightings(memberID uint64, report *apiv1.Sightings) (Sight
 	// A withdrawal can shorten the index after the member has read it.
 	bitmap := report.Bitmap[:min(len(report.Bitmap), (len(s.presenceIndex.relays)+7)/8)]
 	switch maxTimeMs := s.header.TimeMs + s.parameters.RoundMs + s.intervalMs; {
-	case !s.isMember(memberID):
-		return Sighting{}, fmt.Errorf("member_id %d is no ledger member", memberID)
+	case !s.isReporter(memberID):
+		return Sighting{}, fmt.Errorf("member_id %d holds no share of the beacon's key", memberID)
 	case len(report.Bitmap) > 2*len(bitmap)+256:
 		return Sighting{}, fmt.Errorf("bitmap has %d bytes for %d relays", len(report.Bitmap), len(s.presenceIndex.relays))
 	case report.TimeMs > maxTimeMs:
@@ -76,8 +76,8 @@ func (s *Rules) RecordSightings(memberID uint64, report *apiv1.Sightings) (Sight
 	return s.coverRelays(seen, startMs, endMs), nil
 }
 
-func (s *Rules) isMember(id uint64) bool {
-	return slices.ContainsFunc(s.header.Members, func(member *apiv1.LedgerMember) bool { return member.Id == id })
+func (s *Rules) isReporter(id uint64) bool {
+	return slices.ContainsFunc(s.ledger.ListReporters(), func(member *apiv1.LedgerMember) bool { return member.Id == id })
 }
 
 // tallyReport returns the bits of heard that a second member has now set. It changes nothing when it returns an error.
@@ -98,11 +98,11 @@ func (s *Rules) tallyReport(slot *statepb.OpenSlot, memberID uint64, heard []byt
 	}
 	unconfirmed := slices.Clone(added)
 	for _, other := range slot.Reports {
-		if s.isMember(other.MemberId) { // A member and its replacement are not two.
+		if s.isReporter(other.MemberId) { // A member and its replacement are not two.
 			unconfirmed = subtractBitmap(unconfirmed, other.UnconfirmedBitmap)
 		}
 	}
-	if len(s.header.Members) == 1 {
+	if len(s.ledger.ListReporters()) == 1 {
 		unconfirmed = nil
 	}
 	seen = subtractBitmap(added, unconfirmed)
