@@ -41,6 +41,8 @@ A relay sends keepalives to five nodes instead of three.
 - "A round is an outage when it is a grace late, as before." A stop of all nodes for two to four slots then showed as the relays' unpaid time. The limit is one slot, below which sightings cover any stop.
 - "An outage starts at the last seal." The history checker found 2 ms unpaid: all nodes were killed after that seal, and before their reports of the previous slot. It starts with the seal's slot.
 - "Undecided time can go: list it as unpaid, and correct it later." The money was right, but the checker found a running relay with a second of unpaid time, whose report had missed the settlement. The label stays; it decides nothing.
+- "Every piece of evidence dates a return within two slots." The new check of that failed on publishers' reports, which start a redial's delay before the return, as they always did: 4 s after a pause. The check allows them 5 s.
+- "Relays of every release reach two nodes." Those of the first two reach one, and are absent from the activation until their upgrade. No rule can help without trusting one node.
 - "Nodes listen without a quorum once the handler allows it." The check of the caller's history mark refused keepalives earlier. They are now exempt.
 - "A node can submit its queue at any time." One that lags signs under an old lineage, which the others take for a forgery. It waits for contact with a majority.
 - A ledger that restarts before it records any report now makes all relays absent, where rules 3 restarted their grace for ever. That is a shared outage, so it is excused and publishers report it.

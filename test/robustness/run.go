@@ -65,7 +65,9 @@ type run struct {
 
 	// settledEpoch and lastCaseID are the highest values that any node has reported.
 	settledEpoch, lastCaseID atomic.Uint64
-	hasRules2                atomic.Bool
+	// activationStart is when the upgrade requested rules 4.
+	activationStart time.Duration
+	hasRules2       atomic.Bool
 	// pendingSubscriberCount counts the calls of Subscribe that have not returned.
 	pendingSubscriberCount atomic.Int64
 	// filledCount counts the recorded filler transactions.

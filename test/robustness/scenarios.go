@@ -90,6 +90,7 @@ func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
 			return err
 		}
 	}
+	l.activationStart = l.getElapsed()
 	defer l.startLedgerFault("activation of rules 4", nil)()
 	if err := l.runLedgerCommand("admin", "activate-rules", "4", "--admin-key", "admin.key"); err != nil {
 		return err
@@ -117,7 +118,11 @@ func (r *run) upgradeDataPath(ctx context.Context) error {
 			end := r.startFault("relay upgrade", relay.Name)
 			relay.Binary = r.selectRelayBinary(relay.id)
 			_, errs[index] = r.restartRelay(ctx, relay, 0, cluster.DiskIntact)
-			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: end(), RelayID: relay.id, IsRestart: true})
+			restart := end()
+			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: restart, RelayID: relay.id, IsRestart: true})
+			// The first two releases send their keepalives to one node, which is no sighting.
+			unseen := history.Interval{Start: r.activationStart, End: restart.Start}
+			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: unseen, RelayID: relay.id, IsRestart: true, IsRunning: true})
 		})
 	}
 	group.Wait()

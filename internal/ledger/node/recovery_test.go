@@ -220,7 +220,7 @@ func TestDamagedArchiveIsRebuiltFromTheHistory(t *testing.T) {
 
 	actual, err := n.Client.ListStatementLines(n.NewContext(), request)
 	require.NoError(t, err)
-	require.Len(t, actual.Lines, 2*streamCount)
+	require.GreaterOrEqual(t, len(actual.Lines), streamCount, "the second settlement pays the first epoch if its reports were late")
 	require.True(t, expected.EqualVT(actual))
 }
 

@@ -8,6 +8,10 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
+// maxReportedDowntime is how long before a relay's return its publisher can date that: it notices no shorter pause, and counts
+// the delay before a redial as service.
+const maxReportedDowntime = 5 * time.Second
+
 // usesSightings reports whether rules 4 decided the settlement's paid time.
 func usesSightings(settlement *apiv1.Settlement) bool {
 	return settlement.GetStatus().GetRulesVersion() >= 4
@@ -95,7 +99,7 @@ func checkSightings(h *History, report reportFunc) {
 					if legacyCount > 0 { // The activation turns the last keepalive into a sighting.
 						maxMs += int64(legacyCount)*h.Epoch.Milliseconds() + 2*h.getPresenceInterval().Milliseconds()
 					}
-					maxMs = min(maxMs, h.computeMaxRunningTime(relayID, settlement, legacyCount).Milliseconds())
+					maxMs = min(maxMs, h.computeMaxRunningTime(relayID, settlement, legacyCount, reportedMs[streamID] > 0).Milliseconds())
 					if maxAmount := h.computeMaxShare(&apiv1.StreamCharge{StreamId: streamID}, maxMs) + 2*int64(epoch); totalShares[key] > maxAmount {
 						report("until epoch %d, stream %d has paid relay %d the amount %d, expected at most %d for %d ms", epoch, streamID, relayID, totalShares[key], maxAmount, maxMs)
 					}
@@ -107,13 +111,17 @@ func checkSightings(h *History, report reportFunc) {
 
 // computeMaxRunningTime returns the time from the launch to the end of settlement's epoch, less the relay's stops after the
 // first legacyCount epochs, each without the tolerance of the evidence.
-func (h *History) computeMaxRunningTime(relayID uint32, settlement *apiv1.Settlement, legacyCount uint64) time.Duration {
+func (h *History) computeMaxRunningTime(relayID uint32, settlement *apiv1.Settlement, legacyCount uint64, isReported bool) time.Duration {
 	end, running := h.getEpochInterval(settlement).End, time.Duration(settlement.GetEpoch())*h.Epoch
 	judged, tolerance := Interval{end - running + time.Duration(legacyCount)*h.Epoch, end}, 2*h.getPresenceInterval()
+	returnTolerance := tolerance
+	if isReported {
+		returnTolerance = max(tolerance, maxReportedDowntime)
+	}
 	dead := RelayOutage{Interval: Interval{Start: h.DeadRelayKilledAt}, RelayID: h.DeadRelayID, StoppedUntil: math.MaxInt64}
 	for _, outage := range append(slices.Clone(h.RelayOutages), dead) {
 		if outage.RelayID == relayID && !outage.IsRunning {
-			running -= max(0, min(judged.End, outage.StoppedUntil-tolerance)-max(judged.Start, outage.Start+tolerance))
+			running -= max(0, min(judged.End, outage.StoppedUntil-returnTolerance)-max(judged.Start, outage.Start+tolerance))
 		}
 	}
 	return running

@@ -32,6 +32,8 @@ func TestPayNeedsTwoMembersOrThePublisherAndARunningRelay(t *testing.T) {
 	require.Zero(t, countViolations(2, 0, 0, 1000))
 	require.Equal(t, 1, countViolations(2, 0, 0, 1010), "more than the covered time")
 	require.Equal(t, 1, countViolations(1, 0, 0, 1000), "one member twice")
-	require.Zero(t, countViolations(2, 10_000, 4*time.Second, 2000))
-	require.Equal(t, 1, countViolations(2, 10_000, 5*time.Second, 2000), "a stop beyond the tolerance")
+	require.Zero(t, countViolations(2, 10_000, 7*time.Second, 2000))
+	require.Equal(t, 1, countViolations(2, 10_000, 8*time.Second, 2000), "a stop beyond the publisher's tolerance")
+	require.Zero(t, countViolations(2, 0, 14*time.Second, 1000))
+	require.Equal(t, 1, countViolations(2, 0, 15*time.Second, 1000), "a stop beyond that of sightings")
 }
