@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -34,15 +35,15 @@ func (s *service) Search(ctx context.Context, request *apiv1.SearchRequest) (*ap
 	query.id, _ = strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64) // Any other text gives an unused ID.
 
 	response, err := scanState(ctx, s, func(ledger *state.State) (*apiv1.SearchResponse, error) {
-		relayIDs := findMatches(query, ledger.GetRelayCount(), func(id protocol.RelayID) bool {
+		relayIDs := findMatches(query, ledger.GetRelayCount(), ledger.IterateRelayIDs(0), func(id protocol.RelayID) bool {
 			relay := ledger.GetRelay(id)
 			return relay != nil && (uint64(id) == query.id || query.matchesText(relay.Address) || query.matchesKey(relay.NodeKey) || query.matchesKey(relay.OwnerKey))
 		})
-		streamIDs := findMatches(query, ledger.GetStreamCount(), func(id protocol.StreamID) bool {
+		streamIDs := findMatches(query, ledger.GetStreamCount(), ledger.IterateStreamIDs(0), func(id protocol.StreamID) bool {
 			settings := ledger.ObserveStream(id).Record.GetSettings()
 			return settings != nil && (uint64(id) == query.id || query.matchesText(settings.Name) || query.matchesKey(settings.PublisherKey))
 		})
-		sponsorIDs := findMatches(query, ledger.GetSponsorCount(), func(id protocol.SponsorID) bool {
+		sponsorIDs := findMatches(query, ledger.GetSponsorCount(), iterateIDs[protocol.SponsorID](0, ledger.GetSponsorCount()), func(id protocol.SponsorID) bool {
 			sponsor := ledger.GetSponsor(id)
 			return uint64(id) == query.id || query.matchesText(sponsor.Name) || query.matchesKey(sponsor.Key) || query.matchesKey(sponsor.Services.GetServiceKey())
 		})
@@ -85,12 +86,12 @@ func (q searchQuery) matchesKey(key []byte) bool {
 }
 
 // findMatches returns the record with the queried ID first, then the other matches by ascending ID.
-func findMatches[ID ~uint32](query searchQuery, count int, matches func(ID) bool) []ID {
+func findMatches[ID ~uint32](query searchQuery, count int, candidates iter.Seq[ID], matches func(ID) bool) []ID {
 	var ids []ID
 	if query.id >= 1 && query.id <= uint64(count) && matches(ID(query.id)) {
 		ids = append(ids, ID(query.id))
 	}
-	for id := range iterateIDs[ID](0, count) {
+	for id := range candidates {
 		if len(ids) == query.limit {
 			break
 		}

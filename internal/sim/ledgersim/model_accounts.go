@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
@@ -137,15 +136,15 @@ func (m *model) checkBalances() {
 		}
 		supply, total = supply+account.Balance, total+balance
 	}
-	for id := 1; id <= state.GetRelayCount(); id++ {
-		relay := state.GetRelay(protocol.RelayID(id))
+	for id := range state.IterateRelayIDs(0) {
+		relay := state.GetRelay(id)
 		if relay.TotalPaid != a.paidByRelay[relay.Id] {
 			w.fail("payment", "relay %d has total_paid %d, but settlements paid it %d", id, relay.TotalPaid, a.paidByRelay[relay.Id])
 		}
 		total += relay.Stake + relay.Bond + relay.HeldPay
 	}
-	for id := 1; id <= state.GetStreamCount(); id++ {
-		stream := state.GetStream(protocol.StreamID(id))
+	for id := range state.IterateStreamIDs(0) {
+		stream := state.GetStream(id)
 		if expected := a.streams[stream.Id].funded - a.streams[stream.Id].charged; stream.Deposit+stream.Refund != expected {
 			w.fail("balance", "stream %d has deposit %d and refund %d, expected a sum of %d", id, stream.Deposit, stream.Refund, expected)
 		}

@@ -133,8 +133,8 @@ func (m *model) checkVerdict(closed *apiv1.Case) {
 // checkEjections checks that every ejected relay lost a case.
 func (m *model) checkEjections() {
 	state := m.reference.GetState()
-	for id := 1; id <= state.GetRelayCount(); id++ {
-		if state.GetRelay(protocol.RelayID(id)).Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED && !m.court.convicted[uint32(id)] {
+	for id := range state.IterateRelayIDs(0) {
+		if state.GetRelay(id).Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED && !m.court.convicted[uint32(id)] {
 			m.world.fail("jury", "relay %d is ejected without a verdict", id)
 		}
 	}
