@@ -63,11 +63,6 @@ A relay sends keepalives to five nodes instead of three.
 When the court owes seat fees that its treasury cannot pay, the next settlement levies the deficit on the payments, in proportion, and at most 1% of them. A network without cases pays nothing.
 A standing levy up to a target needs a constant and changes every payment. Charging the absentee breaks the promise that an outage costs only its own pay.
 
-## The age of the state
-
-A withdrawn relay and a refunded stream leave the live state at a settlement, once nothing can refer to them for money or a verdict. An event carries their last records, and the archive answers for them.
-IDs are never reused, and only live relays and streams count toward limits and registration fees. A removed relay's node keys are forgotten: a join needs that key's signature and a new stake anyway.
-
 ## What it deletes
 
 The relay's stop tracker and heartbeat file, and the node's conversion of stops. The old rules are frozen in `state/pay/legacy`, behind the interface in `state/pay`, with their traces unchanged.
