@@ -24,10 +24,12 @@ Each stream has a rate, an audience and a run.
 
 | Relays | Epochs | New | Afterwards | Growth |
 |---|---|---|---|---|
-| 300 | 300 | 491,270 B | 572,807 B | 16.6% |
+| 150 | 300 | 242,512 B | 275,009 B | 13.4% |
 
-Most of the growth does not depend on age: an hour of closed streams, and the relays that are unbonding. The rest is the width of larger IDs.
+Most of the growth does not depend on age: half an hour of closed streams, and the relays that are unbonding. The rest is the width of larger IDs.
 The first measurement was 28%, with streams that had no reports and no run. With reports it was 24%, of which 5 points were each relay's last eight unpaid periods, which rules 4 do not need.
+A year then ended at 23.1%, with each closed stream kept for an hour, a transaction's longest life. One change number for each sponsor now orders a delayed creation against every removed closure, and only
+a stream with an unended run waits for its `max_offline`. From then on the test's publishers end nine runs in ten, as real ones do; before, they ended none.
 
 ## The settlement's pause
 

@@ -63,6 +63,9 @@ func (s *State) listChangeNumbers(signer identity.PublicKey, body *apiv1.Transac
 			for _, order := range action.CreateStreams.GetStreams() {
 				addStream(owner.streamsByName[order.GetSettings().GetName()])
 			}
+			if selectsClosure {
+				numbers = append(numbers, &owner.changeNumbers.RemovedClosure)
+			}
 		}
 	case *apiv1.TransactionBody_UpdateStreams:
 		for _, update := range action.UpdateStreams.GetUpdates() {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
@@ -9,7 +10,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
-	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // Withdrawn relays and refunded streams leave the live state, so that its size does not depend on the network's age. An event
@@ -18,6 +18,8 @@ import (
 const (
 	// removalRulesVersion is the first version of the rules that removes records.
 	removalRulesVersion = 4
+	// minRetention is also how old the read may be on which a sponsor bases the creation of a stream.
+	minRetention = 30 * time.Minute
 	// maxRemovedBytes bounds the relays in the event, and the streams. The rest wait for the next epoch.
 	maxRemovedBytes = 16 << 20
 )
@@ -49,13 +51,14 @@ func (s *State) dateClosedStreams() {
 	}
 }
 
-// getRetentionMs returns how long a stream stays after its closure: while its publisher can end a run, a subscriber can ask for its last
-// grant, or a delayed transaction must be ordered against its closure.
+// getRetentionMs returns how long a stream stays after its closure: while a subscriber can ask for its last grant, or a
+// publisher can still end its run.
 func (s *State) getRetentionMs(closed *stream) int64 {
-	retention := max(transaction.MaxLifetime, genesis.GetMaxLeaseDuration(protocol.GetEpochLength(s.parameters)))
-	retentionMs := max(retention.Milliseconds(), runlog.GetMaxOfflineMs(closed.Record.Settings))
+	retentionMs := max(minRetention, genesis.GetMaxLeaseDuration(protocol.GetEpochLength(s.parameters))).Milliseconds()
 	for _, run := range closed.RunLog.GetRuns() {
-		retentionMs = max(retentionMs, run.MaxOfflineMs)
+		if !runlog.IsFinished(run) {
+			retentionMs = max(retentionMs, run.MaxOfflineMs)
+		}
 	}
 	return retentionMs
 }
@@ -75,7 +78,8 @@ func (s *State) removeStreams(removed *apiv1.RecordsRemoved) {
 		if removed.Streams, size = append(removed.Streams, record), size+record.SizeVT()+route.SizeVT(); route != nil {
 			removed.LastRoutes = append(removed.LastRoutes, route)
 		}
-		isRemoved[closed.getID()] = true
+		numbers := lookUp(s.sponsors, record.SponsorId).changeNumbers
+		isRemoved[closed.getID()], numbers.RemovedClosure = true, max(numbers.RemovedClosure, closed.ClosureChangeNumber)
 	}
 	if len(isRemoved) > 0 {
 		s.unindexStreams(removed.Streams, isRemoved, kept)

@@ -34,6 +34,13 @@ func listRemoved(network *statetest.Network) (relayIDs, streamIDs []uint32) {
 	return relayIDs, streamIDs
 }
 
+// startRun gives the run the ID of its stream.
+func startRun(t *testing.T, network *statetest.Network, streamID uint32) {
+	start := &apiv1.RunStart{Id: uint64(streamID), LockId: 1, Generation: uint64(runlog.GetMaxGeneration(network.GetTime()))}
+	network.MustSubmit(publisher, &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{{StreamId: streamID, Start: start}}})
+	require.NotEmpty(t, network.GetStreamRuns(protocol.StreamID(streamID)).GetLog().GetRuns())
+}
+
 func TestWithdrawnRelayLeavesTheLiveState(t *testing.T) {
 	network := launchNetwork(t, 6, largeStake, newOrder("quotes", 5, 500, 1<<20))
 	join := &apiv1.JoinRelay{NodeKey: network.GetRelay(6).NodeKey, Address: "127.0.0.1:7004", Stake: largeStake}
@@ -59,7 +66,9 @@ func TestRefundedStreamStaysWhileItsPublisherMayRun(t *testing.T) {
 	longRunning := newOrder("quotes", 5, 500, 1<<20)
 	longRunning.Settings.MaxOfflineMs = 2 * time.Hour.Milliseconds()
 	network := launchNetwork(t, 5, largeStake, longRunning)
+	startRun(t, network, 1)
 	network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1, Enabled: true})
+	knownChangeCount := network.GetStatus().ChangeCount
 	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
 	network.CreateStreams(newOrder("quotes", 5, 500, 1<<20))
 	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 2})
@@ -70,9 +79,13 @@ func TestRefundedStreamStaysWhileItsPublisherMayRun(t *testing.T) {
 		require.Equal(t, namedID, network.GetStreamIDByName(1, "quotes"))
 		require.Equal(t, namedID, forkNetwork(t, network).GetStreamIDByName(1, "quotes"))
 	}
-	requireRemoved(6, nil, 2)
+	requireRemoved(3, nil, 2)
 	requireRemoved(1, []uint32{2}, 1)
-	requireRemoved(6, []uint32{2, 1}, 0)
+	requireRemoved(8, []uint32{2}, 1)
+	requireRemoved(1, []uint32{2, 1}, 0)
+	delayed := network.NewBody(&apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("quotes", 5, 500, 500)}})
+	delayed.KnownChangeCount = &knownChangeCount
+	require.Equal(t, transaction.Superseded, network.ApplyTransaction(sponsor.Public(), delayed).Result.RejectionCode)
 	network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1})
 
 	network.MustSubmit(admin, &apiv1.AdmitSponsor{SponsorKey: owner.Public().Bytes(), Name: "other"})
@@ -117,9 +130,7 @@ func (c *churn) addStream() {
 	id := uint32(c.CreateStreams(order)[0])
 	c.streamIDs = append(c.streamIDs, id)
 	c.MustSubmit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{id}, MessagesPerEpoch: []uint64{90}})
-	start := &apiv1.RunStart{Id: c.random.Uint64(), LockId: c.random.Uint64(), Generation: uint64(runlog.GetMaxGeneration(c.GetTime()))}
-	c.MustSubmit(publisher, &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{{StreamId: id, Start: start}}})
-	require.NotEmpty(c.t, c.GetStreamRuns(protocol.StreamID(id)).GetLog().GetRuns())
+	startRun(c.t, c.Network, id)
 	counts := slices.Repeat([]uint32{1 + c.random.Uint32N(12)}, int(order.Settings.RelayCount))
 	c.MustSubmit(service, &apiv1.ReportAudiences{Audiences: []*apiv1.Audience{{StreamId: id, SubscriberCounts: counts}}})
 }
@@ -143,7 +154,12 @@ func (c *churn) runEpoch(churnPercent int) {
 		c.addRelay()
 	}
 	for range len(c.streamIDs) * churnPercent / 100 {
-		c.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: c.takeRandomID(&c.streamIDs)})
+		id := c.takeRandomID(&c.streamIDs)
+		c.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: id})
+		if c.random.IntN(10) > 0 { // The other publishers have crashed.
+			ended := &apiv1.EndedRun{Id: uint64(id), End: &apiv1.RunEnd{LastSequence: c.random.Uint64()}}
+			c.MustSubmit(publisher, &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{{StreamId: id, Ends: []*apiv1.EndedRun{ended}}}})
+		}
 		c.addStream()
 	}
 	outageSlot := int(c.GetEpoch()) % 5

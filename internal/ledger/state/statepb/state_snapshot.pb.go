@@ -480,13 +480,15 @@ func (x *MemberSightings) GetUnconfirmedBitmap() []byte {
 	return nil
 }
 
-// SponsorChangeNumbers follows its Sponsor, unless both are 0. See StateHeader.change_count.
+// SponsorChangeNumbers follows its Sponsor, unless all are 0. See StateHeader.change_count.
 type SponsorChangeNumbers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Admission     uint64                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
-	Services      uint64                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Admission uint64                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	Services  uint64                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`
+	// Rules 4. The last closure of a stream that has left the live state. Any name may have been that stream's.
+	RemovedClosure uint64 `protobuf:"varint,100,opt,name=removed_closure,json=removedClosure,proto3" json:"removed_closure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SponsorChangeNumbers) Reset() {
@@ -529,6 +531,13 @@ func (x *SponsorChangeNumbers) GetAdmission() uint64 {
 func (x *SponsorChangeNumbers) GetServices() uint64 {
 	if x != nil {
 		return x.Services
+	}
+	return 0
+}
+
+func (x *SponsorChangeNumbers) GetRemovedClosure() uint64 {
+	if x != nil {
+		return x.RemovedClosure
 	}
 	return 0
 }
@@ -2981,10 +2990,11 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0fMemberSightings\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\freport_count\x18\x02 \x01(\rR\vreportCount\x12-\n" +
-	"\x12unconfirmed_bitmap\x18\x03 \x01(\fR\x11unconfirmedBitmap\"P\n" +
+	"\x12unconfirmed_bitmap\x18\x03 \x01(\fR\x11unconfirmedBitmap\"y\n" +
 	"\x14SponsorChangeNumbers\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\x04R\tadmission\x12\x1a\n" +
-	"\bservices\x18\x02 \x01(\x04R\bservices\"?\n" +
+	"\bservices\x18\x02 \x01(\x04R\bservices\x12'\n" +
+	"\x0fremoved_closure\x18d \x01(\x04R\x0eremovedClosure\"?\n" +
 	"\fInterruption\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"h\n" +

@@ -183,6 +183,7 @@ func (m *SponsorChangeNumbers) CloneVT() *SponsorChangeNumbers {
 	r := new(SponsorChangeNumbers)
 	r.Admission = m.Admission
 	r.Services = m.Services
+	r.RemovedClosure = m.RemovedClosure
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1365,6 +1366,9 @@ func (this *SponsorChangeNumbers) EqualVT(that *SponsorChangeNumbers) bool {
 		return false
 	}
 	if this.Services != that.Services {
+		return false
+	}
+	if this.RemovedClosure != that.RemovedClosure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3320,6 +3324,13 @@ func (m *SponsorChangeNumbers) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovedClosure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedClosure))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Services != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Services))
@@ -5893,6 +5904,9 @@ func (m *SponsorChangeNumbers) SizeVT() (n int) {
 	if m.Services != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Services))
 	}
+	if m.RemovedClosure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedClosure))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8089,6 +8103,25 @@ func (m *SponsorChangeNumbers) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Services |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedClosure", wireType)
+			}
+			m.RemovedClosure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedClosure |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -175,7 +175,7 @@ func (s *Rules) ListReserves(closed []*stream) []uint64 {
 func (s *Rules) StartEpoch() {
 	keepFromMs := min(s.header.HorizonMs, s.getEpochStartMs(s.ledger.GetOldestDeductibleEpoch())-rules.WindowEpochs*s.parameters.EpochMs)
 	for r := range s.ledger.IterateRelays() {
-		r.CarriedUnpaidMs, r.UndecidedMs = r.UndecidedMs, 0 // The next settlement subtracts the part that it pays.
+		r.CarriedUnpaidMs, r.UndecidedMs = r.UndecidedMs, 0          // The next settlement subtracts the part that it pays.
 		if periods := r.Court.GetUnpaidPeriods(); len(periods) > 1 { // The covered time replaces the earlier ones.
 			r.Court.UnpaidPeriods = slices.Delete(periods, 0, len(periods)-1)
 		}
