@@ -65,6 +65,11 @@ func NewTraffic(config *scenario.Scenario) *Traffic {
 	return traffic
 }
 
+// GetDuration returns the longest run that the traffic covers.
+func (t *Traffic) GetDuration() scenario.Seconds {
+	return scenario.Seconds(len(t.seconds) + t.firstSecond)
+}
+
 // appendFrames batches one stream's messages as the publisher does: at once when it is idle, and otherwise at
 // the default interval, with a heartbeat after a silence and after a burst.
 func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInterval time.Duration) {

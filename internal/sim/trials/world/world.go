@@ -14,6 +14,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/internal/sponsor/withholding"
@@ -28,6 +29,9 @@ type Config struct {
 	Seed uint64
 	// MeasuresJurorError keeps a jury of honest jurors, outside the court, on every relay with a poor link.
 	MeasuresJurorError bool
+	// OutageRelayCount honest relays have the faults of Outage.
+	Outage           adversary.OutageConfig
+	OutageRelayCount int
 	// EndsAtLastEjection ends the run once every dropper is ejected. Up to then it is the same run.
 	EndsAtLastEjection bool
 	// ModelsPartitions accepts partition events. Their model covers audit traffic and verdicts on the majority side, but not pay.
