@@ -175,22 +175,6 @@ func (t *juryTask) awaitAnnouncement(now time.Time, misses []countedFailure) *ap
 	ballot := t.newBallot(now, apiv1.Finding_FINDING_UNAVAILABLE, found)
 	ballot.Samples.Downtime.LacksRoute = slices.ContainsFunc(misses, func(miss countedFailure) bool { return miss.lacksRoute })
 	ballot.Samples.MessageCount += uint32(t.survey.surveyCount * exchangeMessages * t.survey.worst.AttemptCount)
-	if countRuns(misses, current.history) > len(misses)/2 {
-		ballot.Samples.IntermittentUntilMs = ballot.Samples.Downtime.EndedAtMs
-	}
 	ballot.ControlCount, ballot.UnreachableControlCount = uint32(t.survey.worst.AttemptCount), uint32(t.survey.worst.FailedCount)
 	return ballot
-}
-
-// countRuns returns the number of groups of misses between which a batch arrived in time. One pause or restart is one run.
-func countRuns(misses []countedFailure, history availabilityHistory) int {
-	runCount := 1
-	for index, miss := range misses[1:] {
-		if slices.ContainsFunc(history, func(observed availability) bool {
-			return observed.deliveredAt.After(misses[index].at) && observed.deliveredAt.Before(miss.at)
-		}) {
-			runCount++
-		}
-	}
-	return runCount
 }

@@ -19,7 +19,6 @@ const ampleJuryCount = 8
 func (c *rules4) advanceCases() {
 	c.advanceBucket()
 	c.endOverdueCases()
-	c.ejectOnSentinelProofs()
 	if len(c.pools) > 0 {
 		c.admitTotalLosses()
 		c.admitCases()

@@ -143,17 +143,3 @@ func (c *rules4) selectConfirmation(openCase *apiv1.Case, panel *apiv1.Panel) *a
 	confirmed.LacksRoute = true
 	return confirmed
 }
-
-// ejectOnSentinelProofs lets a sentinel's accusation, an epoch after the case opened, replace the follow-up of a jury
-// whose seats saw separate runs of misses.
-func (c *rules4) ejectOnSentinelProofs() {
-	for _, waiting := range selectCases(c.activeCases, func(active *apiv1.Case) bool { return active.NextPanelKind == followUpJury }) {
-		isLossy := countSeats(GetCurrentPanel(waiting), func(ballot *apiv1.CastVote) bool { return ballot.Samples.GetIntermittentUntilMs() > 0 }) >= rules.ConfirmingSeats-1
-		isLasting := slices.ContainsFunc(waiting.SentinelEvidence, func(evidence *apiv1.SentinelEvidence) bool {
-			return evidence.Record.Samples.GetDowntime().GetEndedAtMs() >= waiting.OpenedAtMs+c.epochLength.Milliseconds()
-		})
-		if isLossy && isLasting && !c.overlapsSharedOutage(waiting) {
-			c.closeCase(waiting, apiv1.Verdict_VERDICT_EJECTED)
-		}
-	}
-}
