@@ -51,6 +51,40 @@ Virtual time, 600 relays, `T` = 600 s, the flag storm, tuning seed 1. The droppe
 - **Skips keep their e-process** in the same seat. Counting alone took 0.98 `T` against 0.71 `T` in a prototype, and the sentinel needs that code anyway.
 - **A floor of one message** under the allowance hid the total silence of relays with under 100 deliveries an epoch. Whole windows do without it.
 
+## The faster ejection rule is unsafe
+
+The alternative, in the commit "Let a sentinel's second accusation replace the follow-up jury", lets a sentinel's second accusation replace the follow-up of a jury whose seats saw separate runs of misses. A bad path supplies
+the sentinel's part at any threshold, and an outage that is not total supplies the jury's. Seed 2, 600 relays; each honest relay also loses its whole 1%.
+
+| | rules 3 | two juries | sentinel and one jury |
+|---|---|---|---|
+| Honest, ejected: bad path and an epoch of flapping | | 0 of 32 | **9** |
+| Bad path and an epoch of 30% overload | | 0 of 32 | **24** |
+| Overload alone; stalls and a restart | | 0; 0 | 4; 1 (a stronger threshold might avoid these) |
+| Bad path alone, with a pause, or with a refusal; outage and restart | | 0 | 0 |
+| Droppers at 12% with their outcome, 10 at once | 14 of 80 | 46 | 72 |
+| 30 at once | 28 of 240 | 54 | 70 |
+
+## What a review of the result changed
+
+- An accused could repeat its announcement of a restart without a fee. A repeat is now rejected.
+- Only follow-up juries surveyed other relays, so a shared partition supplied a first confirmation, and the relay's own outage the second. Every jury surveys.
+- [Outages with long periods](bugs/long-period-outages-stay.md) no longer eject.
+- Two restarts within one jury, or one that cannot be announced in time, count as the outage.
+- `TestDemoWithoutASentinelEjectsItsDroppers` required all of 144 trials, and now 99% of 300. Over 240 seeds, rules 3 missed 1 of 720 and rules 4 miss 3: one that no peer flagged for
+  80 s, and two whose first jury on skips had only 11 guilty seats.
+
+## The sentinel's search
+
+Generated workloads put a random dropper's p99 at 215 to 454 s. Nearly all of it is the time to the sentinel's record, and the rapid samples that shorten it need a full bucket.
+The search among honest relays keeps that half empty. Making it yield sooner (`searchMessages`) is a trade, so it stays at 50:
+
+| `searchMessages` | p99 on two generated workloads | path faults, 10 at once | `mixed-300`, confined skips missed |
+|---|---|---|---|
+| 50 | 409 s, 454 s | 46 of 80 | 0 |
+| 200 | 312 s, 413 s | 60 | 3 |
+| 600 | 304 s, 891 s | 63 | 12 |
+
 ## What it deletes
 
 From the auditors: per-seat downtime proofs, partition replays, silence watches, stream emphasis, connection juries and retractions.

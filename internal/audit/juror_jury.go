@@ -63,9 +63,7 @@ func (t *juryTask) handleEvent(now time.Time, event Event) {
 			t.count.addSample(event.Sample, 1-t.juror.config.Random.Float64())
 		}
 	}
-	if len(t.record.GetPriorDowntime()) > 0 { // No other jury can eject for downtime.
-		t.survey.handleEvent(now, t.seat, event)
-	}
+	t.survey.handleEvent(now, t.seat, event)
 }
 
 // startCount precedes the first sample. A sample that is not brief observes at least two batches.

@@ -111,11 +111,11 @@ func TestSeatCountsOnlyWithinItsEpoch(t *testing.T) {
 	require.Equal(t, apiv1.Finding_FINDING_ABSTAIN, ballot.GetFinding())
 }
 
-func TestFollowUpSeatReportsAFlappingOutageAsShared(t *testing.T) {
+func TestSeatReportsAFlappingOutageAsShared(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		model := newAuditModel(newPositions(20, modelRelay{outages: listRecurringRanges(0, 2*time.Minute, time.Minute)}), 1)
 		record := newJuryCase(totalHint, rules.CountingSeatMessages)
-		model.isOutageShared, record.PriorDowntime = isShared, []*apiv1.DowntimePeriod{{}}
+		model.isOutageShared = isShared
 		ballot, isAdverse := model.runSeat(record)
 		require.True(t, isAdverse)
 		require.EqualValues(t, rules.ControlRelayCount, ballot.GetControlCount())

@@ -47,6 +47,8 @@ type link struct {
 	id                LinkID
 	relay             protocol.RelayID
 	isLive, isResumed bool
+	// mayBePaused is true if the relay may have sent all that the ticket covers on an earlier link.
+	mayBePaused       bool
 	dialedAt          time.Time
 	handshakeDuration time.Duration
 	// fedAt is the time of the last SubscribeAck, and received the batches since then.

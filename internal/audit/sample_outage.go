@@ -82,7 +82,9 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 			s.scheduleConfirmation(now.Add(now.Sub(o.referenceAt)))
 		}
 		if s.awaitTime(now, o.confirmAt) {
-			s.recordOutage()
+			if !s.link.mayBePaused {
+				s.recordOutage()
+			}
 			return true
 		} else if !o.reference.IsAfter(s.latest) {
 			return true

@@ -35,6 +35,8 @@ type window struct {
 	isBrief, isPaired bool
 	// A whole window is brief, and loses all of its messages or none. It isExtended if that made it longer.
 	isWhole, isExtended bool
+	// expectsFailure marks a juror's sample of a relay that allegedly serves nobody.
+	expectsFailure bool
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
 	// ageingMessages is the most that the window's age may cost on average.
@@ -77,6 +79,9 @@ func (w window) getBackupProbability() float64 {
 
 // estimateCost counts the subscription, the live time, the batch that ends the window, and those in flight at the close.
 func (w window) estimateCost() cost {
+	if w.expectsFailure { // A dial, a control and another dial cost the same on any stream.
+		return newCost(3 * exchangeMessages)
+	}
 	live, estimate := w.age+w.duration+typicalRoundTrip, newCost(exchangeMessages+1)
 	if w.isBackup {
 		live, estimate = live-w.age, newCost(2*exchangeMessages+1)

@@ -31,8 +31,8 @@ type epochRecord struct {
 // complaintMessages is about what one complaint about an honest relay costs.
 const complaintMessages = 30
 
-// maxFundedShare of the budget pays for the largest jury that the ledger orders in a small network.
-const maxFundedShare = 1.0 / 6
+// maxFundedShare of the budget leaves a small network's sentinel enough for the follow-up jury.
+const maxFundedShare = 0.5
 
 // NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first NetworkUpdated.
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {

@@ -31,6 +31,15 @@ func (s *Sample) EndEarly(now time.Time) []LinkAction {
 	return s.completeSample(now)
 }
 
+// AwaitClose follows an acknowledgement whose head lies beyond the last ticket. In an outage the relay may rightly pause
+// that link, but not close it, so the sample goes on to see which it does. Otherwise it ends.
+func (s *Sample) AwaitClose(now time.Time) []LinkAction {
+	if s.link.mayBePaused = true; s.outage.referenceAt.IsZero() {
+		return s.EndEarly(now)
+	}
+	return nil
+}
+
 // GetPeerBudget returns the capacity and the refill, in messages, of the bucket to which a sponsor holds a peer with
 // deliveriesPerEpoch on its streams. Where no sentinel watches, every peer must be able to complete a check.
 func GetPeerBudget(deliveriesPerEpoch float64, hasSentinel bool) (capacity, refillPerEpoch float64) {

@@ -71,7 +71,11 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 				continue
 			}
 			run.executeActions(ctx, sample.Step(run.clock.advanceTime(sample.GetWakeTime()), event.link, event.LinkEvent))
-			if event.isTarget && !sample.IsDone() && run.tickets.observeHeader(event.Header) {
+			switch {
+			case !event.isTarget || sample.IsDone():
+			case event.Kind == subscribercore.LinkAck && run.tickets.isUsedUpBy(event.Header):
+				run.executeActions(ctx, sample.AwaitClose(run.clock.latest))
+			case run.tickets.observeHeader(event.Header):
 				run.showNextTicket(ctx)
 			}
 		case <-run.tickets.renewals:

@@ -55,6 +55,15 @@ func (t *sampleTickets) observeHeader(header wire.Header) bool {
 	return t.series.ObserveHeader(header)
 }
 
+// isUsedUpBy reports whether observeHeader would leave no ticket.
+func (t *sampleTickets) isUsedUpBy(header wire.Header) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	series := t.series
+	series.ObserveHeader(header)
+	return series.GetTicket() == nil
+}
+
 func (t *sampleTickets) renewTicket(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -133,9 +133,11 @@ func (c *Court) recordRestart(openCase *apiv1.Case, signerID protocol.RelayID) e
 	if uint32(signerID) != openCase.AccusedId {
 		return transaction.Reject(transaction.Unauthorized, "relay %d announces a restart in case %d against relay %d", signerID, openCase.Id, openCase.AccusedId)
 	}
-	if panel := GetCurrentPanel(openCase); panel.RestartedAtMs == 0 {
-		panel.RestartedAtMs = int64(c.now)
-		c.markChanged(openCase)
+	panel := GetCurrentPanel(openCase)
+	if panel.RestartedAtMs != 0 { // An accepted announcement pays no fee.
+		return transaction.Reject(transaction.Conflict, "relay %d already announced a restart to the current panel of case %d", signerID, openCase.Id)
 	}
+	panel.RestartedAtMs = int64(c.now)
+	c.markChanged(openCase)
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// maxJuryPercent of the bucket is the most that one counting jury reserves, so that a small network can pay for its follow-up.
+// maxJuryPercent of the bucket is the most that one counting jury reserves beyond its funds, so that a small network can pay for its follow-up.
 const maxJuryPercent = 30
 
 // While the bucket holds ampleJuryCount juries of twice the usual budget, a jury gets that. Its confirmation is then
@@ -92,7 +92,7 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 	if c.convertToBillionths(2*count*uint64(c.parameters.JurySize)) <= c.getAvailable(0)/ampleJuryCount {
 		count *= 2
 	}
-	count = min(count, c.getCapacity()*maxJuryPercent/100/uint64(c.parameters.JurySize))
+	count = min(count, (c.getCapacity()*maxJuryPercent/100+waiting.FundedMessages)/uint64(c.parameters.JurySize))
 	// An outage that a sentinel calls total may be one period of several, unless it is a silence. A small budget confirms no other.
 	if hint := waiting.SamplingHint; hint.GetIsMostlyDown() && (hint.IsSilent || count < rules.CountingSeatMessages/2) {
 		return rules.LeastCountingSeatMessages // A sample that gets nothing costs no more on a fast stream.
@@ -181,19 +181,19 @@ func (c *rules4) admitRequest(request panelRequest, reserve uint64) bool {
 // network without traffic ejects a relay that serves nobody.
 func (c *rules4) admitCountingJury(request panelRequest, reserve uint64) bool {
 	waiting, available := request.waiting, c.getAvailable(reserve)
-	cost := min(wholeBucket/2, c.convertToBillionths((request.seatMessages+voteMessages)*uint64(c.parameters.JurySize)))
-	fundedCost := min(cost, c.convertToBillionths(waiting.FundedMessages))
-	if waiting.FundedMessages == 0 {
-		fundedCost = 0 // Any number of messages fills a bucket without capacity.
-	}
-	if cost-fundedCost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages) {
+	messageCount := (request.seatMessages + voteMessages) * uint64(c.parameters.JurySize)
+	fundedCount := min(messageCount, waiting.FundedMessages)
+	cost := min(wholeBucket/2, c.convertToBillionths(messageCount-fundedCount))
+	if cost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages) {
 		return false
 	}
-	waiting.FundedMessages -= min(waiting.FundedMessages, c.convertToMessages(fundedCost))
+	cost, waiting.FundedMessages = min(cost, available), waiting.FundedMessages-fundedCount
 	waiting.NextPanelKind, waiting.SamplingHint = request.kind, cmp.Or(waiting.SamplingHint, &apiv1.SamplingHint{IsTotal: true})
 	panel := c.orderPanel(waiting, request.class, uint32(request.seatMessages))
-	panel.Task, panel.ReservedBillionths = taskSample, min(cost, available+fundedCost)
-	c.budget.SpentBillionths += panel.ReservedBillionths - fundedCost
+	if panel.Task, panel.ReservedBillionths = taskSample, cost; fundedCount > 0 {
+		panel.ReservedBillionths = min(wholeBucket, cost+c.convertToBillionths(fundedCount))
+	}
+	c.budget.SpentBillionths += cost
 	return true
 }
 
@@ -204,7 +204,7 @@ func (c *rules4) getFollowUpReserve() (reserve uint64) {
 	slices.SortStableFunc(pending, func(first, second *apiv1.Case) int { return cmp.Compare(first.FollowUpAtMs, second.FollowUpAtMs) })
 	for _, waiting := range pending {
 		if waitMs := waiting.FollowUpAtMs - int64(c.now); waitMs > 0 {
-			needed += GetCurrentPanel(waiting).ReservedBillionths
+			needed += min(wholeBucket/2, GetCurrentPanel(waiting).ReservedBillionths)
 			refill := c.getRefillPerRound() * uint64(waitMs/c.roundLength.Milliseconds())
 			reserve = max(reserve, min(wholeBucket, needed-min(needed, refill)))
 		}

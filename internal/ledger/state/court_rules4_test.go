@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // accuseOfDowntime files what a sentinel does after it has seen path faults for a minute.
@@ -157,10 +158,9 @@ func TestOnlyTheAccusedAnnouncesARestartAndOnlyOnceToAPanel(t *testing.T) {
 	announcement := court.NewRestartAnnouncement(n.getOpenCase())
 	require.Equal(t, apiv1.RejectionCode_REJECTION_CODE_UNAUTHORIZED, n.Submit(statetest.DeriveNodeKey(n.flaggerID), announcement).RejectionCode)
 	expectedMs := int64(n.GetTime())
-	for range 2 {
-		n.MustSubmit(statetest.DeriveNodeKey(n.accusedID), announcement)
-		n.runAudits(10 * time.Second)
-	}
+	n.MustSubmit(statetest.DeriveNodeKey(n.accusedID), announcement)
+	n.runAudits(10 * time.Second)
+	require.Equal(t, apiv1.RejectionCode_REJECTION_CODE_CONFLICT, n.Submit(statetest.DeriveNodeKey(n.accusedID), announcement).RejectionCode)
 	require.Equal(t, expectedMs, court.GetCurrentPanel(n.getOpenCase()).RestartedAtMs)
 	require.Nil(t, court.NewRestartAnnouncement(n.getOpenCase()))
 }
@@ -178,4 +178,19 @@ func TestActivationOfRules4KeepsOnlyChargesOfDropping(t *testing.T) {
 	n.startFault(n.accusedID, relayFault{})
 	n.runAudits(epochLength)
 	require.True(t, slices.Contains(n.listVerdicts(), apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED))
+}
+
+func TestRepeatedAbsenceEjects(t *testing.T) {
+	n := launchCourtNetwork(t)
+	for range 4 {
+		n.stopProcess(n.accusedID)
+		n.runAccusedAudits(epochLength, n.accusedID)
+		n.endFault(n.accusedID)
+		n.runAccusedAudits(epochLength, n.accusedID)
+	}
+	var err error
+	if status := n.getAccused().Status; status != relayEjected {
+		err = fmt.Errorf("the relay has the status %v", status)
+	}
+	expectedfailure.Require(t, "long-period-outages-stay", err, "RELAY_STATUS_ACTIVE")
 }

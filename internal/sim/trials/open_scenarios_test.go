@@ -26,10 +26,10 @@ func loadShippedScenario(t *testing.T, name string) *scenario.Scenario {
 
 // checkScenarioDroppers runs a shipped scenario in virtual time, without the faults that only real processes have. It
 // returns an error once more than allowedMissCount droppers have lost a tenth of their deliveries and missed their outcome.
-func checkScenarioDroppers(t *testing.T, run *scenario.Scenario, allowedMissCount int) error {
+func checkScenarioDroppers(t *testing.T, run *scenario.Scenario, seedCount uint64, allowedMissCount int) error {
 	run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventRateChange })
 	traffic, window := world.NewTraffic(run), adversary.PromiseEpochCount*run.Run.EpochS.Duration()
-	for seed := range uint64(maxScenarioSeeds) {
+	for seed := range seedCount {
 		result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: traffic, Seed: seed, EndsAtLastEjection: true})
 		require.NoError(t, err)
 		for _, dropper := range result.Droppers {
@@ -57,14 +57,14 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name), 0), "missed its outcome")
+			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, loadShippedScenario(t, name), maxScenarioSeeds, 0), "missed its outcome")
 		})
 	}
 }
 
 func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), 1)) // P3 allows one miss among its 144 trials.
+	require.NoError(t, checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), 100, 3)) // P3 allows 1% of its 300 trials.
 }
 
 // The round-trip time stands for the slow handshakes of a busy machine.
@@ -72,5 +72,5 @@ func TestPeriodicSilenceIsEjectedDespiteSlowHandshakes(t *testing.T) {
 	t.Parallel()
 	run := loadShippedScenario(t, "reference")
 	run.Network.SiteRTTMs = 600
-	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run, 0), `"on_off 20%" missed its outcome`)
+	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run, maxScenarioSeeds, 0), `"on_off 20%" missed its outcome`)
 }

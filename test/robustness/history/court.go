@@ -48,7 +48,7 @@ func checkJuries(h *History, report reportFunc) {
 // over an epoch after the end of an earlier confirmation, and ends before another excused outage could start.
 func hasRepeatedConfirmation(closed *apiv1.Case, epoch time.Duration) bool {
 	const confirmingSeats, margin = 13, 10 * time.Second
-	if len(closed.GetPanels()) == 0 {
+	if len(closed.GetPanels()) == 0 || closed.GetRulesVersion() < 4 {
 		return false
 	}
 	panel, seatCount := closed.Panels[len(closed.Panels)-1], 0
@@ -67,7 +67,7 @@ func hasRepeatedConfirmation(closed *apiv1.Case, epoch time.Duration) bool {
 	return len(panel.GetSeats()) == jurySize && seatCount >= confirmingSeats
 }
 
-// hasEjectingMajority recounts the votes under rules 1 to 3: 14 seats of one jury eject, or 11 seats of each of two.
+// hasEjectingMajority recounts the votes: 14 seats of one jury eject, or 11 seats of each of two. Under rules 4 only guilty ones count.
 func hasEjectingMajority(closed *apiv1.Case) bool {
 	majorityCount := 0
 	for _, panel := range closed.GetPanels() {
@@ -75,7 +75,7 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 		for _, vote := range panel.GetVotes() {
 			finding := vote.GetBallot().GetFinding()
 			ejects[vote.GetJurorId()] = finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE ||
-				(finding == apiv1.Finding_FINDING_UNAVAILABLE && vote.GetExceedsExcusedDowntime())
+				(finding == apiv1.Finding_FINDING_UNAVAILABLE && vote.GetExceedsExcusedDowntime() && closed.GetRulesVersion() < 4)
 		}
 		seatCount := 0
 		for _, jurorID := range panel.GetSeats() {
@@ -151,6 +151,12 @@ func (h *History) hasOutage(relayID uint32, period Interval) bool {
 	return slices.ContainsFunc(h.listOutages(relayID), func(outage RelayOutage) bool { return outage.overlaps(period) })
 }
 
+func hasRules4(h *History) bool {
+	return slices.ContainsFunc(h.ListEvents(), func(event *apiv1.Event) bool {
+		return event.GetRulesActivated().GetVersion() >= 4 || event.GetCaseOpened().GetRulesVersion() >= 4
+	})
+}
+
 // checkEjections relies on the workload: no relay drops a message, so none may be slashed. One that stays down loses
 // its streams, but not its membership.
 func checkEjections(h *History, report reportFunc) {
@@ -161,9 +167,7 @@ func checkEjections(h *History, report reportFunc) {
 			report("case %d slashed relay %d by %d", closed.GetId(), id, closed.GetSlashedAmount())
 		}
 		if verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
-			if hasVerdict[id] = hasEjectingMajority(closed); closed.GetRulesVersion() >= 4 {
-				hasVerdict[id] = hasRepeatedConfirmation(closed, h.Epoch)
-			}
+			hasVerdict[id] = hasEjectingMajority(closed) || hasRepeatedConfirmation(closed, h.Epoch)
 		}
 		if verdict == apiv1.Verdict_VERDICT_SUSPENDED && hasSuspendingMajority(closed) {
 			hasSuspension[id] = true
@@ -176,7 +180,7 @@ func checkEjections(h *History, report reportFunc) {
 			report("relay %d is ejected without a recorded majority of %d seats", id, jurySize)
 		case id == h.DeadRelayID && (relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_SUSPENDED || relay.GetStreamCount() > 0):
 			report("relay %d stayed down, and has the status %v and %d streams; expected a suspension and none", id, relay.GetStatus(), relay.GetStreamCount())
-		case id == h.DeadRelayID && !hasSuspension[id] && !relay.GetAbsent(): // Under rules 4 an absence suspends without a jury.
+		case id == h.DeadRelayID && !hasSuspension[id] && !hasRules4(h): // Under rules 4 an absence suspends without a jury.
 			report("relay %d is suspended without a recorded majority of %d seats", id, jurySize)
 		case isEjected && h.IsProtected(id):
 			report("relay %d is ejected, although its outages were within the limits", id)

@@ -14,6 +14,7 @@ func TestEjectionForDowntimeNeeds13SeatsInTheFollowUpWindow(t *testing.T) {
 	isValid := func(seatCount int, startedAtMs, endedAtMs int64) bool {
 		samples := &apiv1.SampleSummary{Downtime: &apiv1.DowntimePeriod{StartedAtMs: startedAtMs, EndedAtMs: endedAtMs}}
 		return hasRepeatedConfirmation(&apiv1.Case{
+			RulesVersion:  4,
 			PriorDowntime: []*apiv1.DowntimePeriod{{StartedAtMs: 0, EndedAtMs: 20_000}},
 			Panels: []*apiv1.Panel{{
 				Seats: append(slices.Repeat([]uint32{1}, seatCount), slices.Repeat([]uint32{2}, jurySize-seatCount)...),

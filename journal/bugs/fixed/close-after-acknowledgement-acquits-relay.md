@@ -1,8 +1,6 @@
 # A jury acquits a relay that closes each connection after its acknowledgement
 
-Status: open
-
-Known issue (Droppers): On a fast stream, juries acquit a relay that closes each connection after its acknowledgement. It loses its pay, but stays.
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts, on real processes.
 
@@ -23,3 +21,5 @@ That build would count the pause as an outage. A confirming dial with a new key 
 **Wrong guess.** The first proxy closed after the first WebSocket message with a `SubscribeAck`. On a resumed link that message holds the backlog too, so the relay delivered in time.
 
 **Test.** test/reproductions/core/close-after-acknowledgement-acquits-relay.sh.
+
+**Fix.** An acknowledgement whose head lies beyond the last ticket no longer ends a sample that is confirming an outage. The outage counts if the relay closes that link too, and not if it keeps it open, as one that pauses the feed does. `TestRelayMayPauseButNotCloseALinkWithoutATicket` has both. The script ejected the relay with `T` = 40 s. With its own 20 s every jury confirmed the loss, but the follow-up window was too short. A relay that closes the first link, and is silent on the resumed one, still voids such a sample.
