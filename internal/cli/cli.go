@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/config"
 	"github.com/streamjury/streamjury/internal/cli/devnet"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -143,7 +144,7 @@ func Run(ctx context.Context, arguments []string, streams Streams) (exitCode int
 
 func getExitCode(err error) int {
 	switch {
-	case errors.As(err, new(usageError)), errors.Is(err, client.ErrInvalidRequest), errors.Is(err, devnet.ErrInvalidLayout):
+	case errors.As(err, new(usageError)), errors.Is(err, client.ErrInvalidRequest), errors.Is(err, devnet.ErrInvalidLayout), errors.Is(err, issuer.ErrInvalidSetting):
 		return exitUsage
 	case errors.As(err, new(*client.RejectionError)), errors.Is(err, subscriber.ErrDenied):
 		return exitRejected

@@ -86,14 +86,17 @@ func NewToken(secret []byte, claims Claims) (string, error) {
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, encoded).SignedString(secret)
 }
 
+// ErrInvalidSetting reports a Config that no restart can make work.
+var ErrInvalidSetting = errors.New("invalid setting")
+
 func (a Access) validate() error {
 	for _, secret := range a.TokenSecrets {
 		if len(secret) < MinTokenSecretSize {
-			return fmt.Errorf("token secret has %d bytes, expected at least %d", len(secret), MinTokenSecretSize)
+			return fmt.Errorf("%w: token secret has %d bytes, expected at least %d", ErrInvalidSetting, len(secret), MinTokenSecretSize)
 		}
 	}
 	if a.TokenKeys != nil && (a.TokenIssuer == "" || a.TokenAudience == "") {
-		return errors.New("token_jwks_url needs token_issuer and token_audience")
+		return fmt.Errorf("%w: token_jwks_url needs token_issuer and token_audience", ErrInvalidSetting)
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ func New(config Config) (*Issuer, error) {
 	config.MaxTicketsPerSubject = cmp.Or(config.MaxTicketsPerSubject, DefaultMaxTicketsPerSubject)
 	config.MaxTickets = cmp.Or(config.MaxTickets, DefaultMaxTickets)
 	if config.TicketLifetime < minTicketLifetime || config.TicketLifetime > MaxTicketLifetime {
-		return nil, fmt.Errorf("ticket lifetime is %s, expected %s to %s", config.TicketLifetime, minTicketLifetime, MaxTicketLifetime)
+		return nil, fmt.Errorf("%w: ticket_lifetime is %s, expected %s to %s", ErrInvalidSetting, config.TicketLifetime, minTicketLifetime, MaxTicketLifetime)
 	}
 	epochLength := protocol.GetEpochLength(config.Ledger.Genesis().GetParameters())
 	secrets, _ := lru.New[identity.PublicKey, payloadkey.Secret](maxCachedSecrets) // It fails only for a size below 1.
