@@ -54,7 +54,9 @@ func (l *link) addStream(added *stream) (isConnected bool) {
 func (l *link) removeStream(removed *stream) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.streams, removed.id)
+	if l.streams[removed.id] == removed { // A stream may return while its earlier run drains.
+		delete(l.streams, removed.id)
+	}
 }
 
 func (l *link) findStream(id StreamID) *stream {

@@ -21,5 +21,5 @@ func TestLockIDOutlastsARestartButNoCopy(t *testing.T) {
 	require.Equal(t, lockID, getLockID(original))
 	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
 	require.NotEqual(t, lockID, getLockID(copied))
-	require.Zero(t, getLockID(""))
+	require.NotEqual(t, getLockID(""), getLockID(""))
 }

@@ -71,7 +71,9 @@ func TestStreamThatReturnsToItsKeyKeepsItsStartTime(t *testing.T) {
 		return err == nil && id == n.stream
 	})
 	require.NoError(t, n.publishConfirmed(opened, "a"))
-	opened.RemoveStream(n.stream)
-	opened.ApplyRoute(n.route)
-	require.NoError(t, n.publishConfirmed(opened, "b"))
+	for range 20 { // The next run races with the end of the last.
+		opened.RemoveStream(n.stream)
+		opened.ApplyRoute(n.route)
+		require.NoError(t, n.publishConfirmed(opened, "b"))
+	}
 }

@@ -1,9 +1,11 @@
 package publisher
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -15,7 +17,7 @@ import (
 type stateDirectory struct {
 	logger *slog.Logger
 	lock   *flock.Flock
-	// lockID is Run.lock_id.
+	// lockID is Run.lock_id. Without a lock it is random, and so relates only the runs of this Publisher.
 	lockID uint64
 	// Each path is empty when its file is not in use.
 	routeCachePath, servicePath string
@@ -27,7 +29,7 @@ type stateDirectory struct {
 
 // openStateDirectory fails only when another process has locked path. An empty path stores nothing.
 func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, error) {
-	d := &stateDirectory{logger: logger}
+	d := &stateDirectory{logger: logger, lockID: rand.Uint64()}
 	if path == "" {
 		return d, nil
 	}
@@ -39,7 +41,7 @@ func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, erro
 	} else if !isLocked {
 		return nil, fmt.Errorf("another publisher uses state directory %s", path)
 	}
-	d.lock, d.lockID, d.routeCachePath = lock, computeLockID(lock), filepath.Join(path, "routes")
+	d.lock, d.lockID, d.routeCachePath = lock, cmp.Or(computeLockID(lock), d.lockID), filepath.Join(path, "routes")
 	if records, err := readServiceFile(filepath.Join(path, serviceFileName)); err != nil {
 		logger.Warn("continuing without the service file; delete it to have it written again", "error", err)
 	} else {

@@ -97,6 +97,7 @@ func (s *Stream) findTakeover(now time.Time, own *apiv1.Run) string {
 		return "the ledger has registered a later run"
 	case own.GetStopped():
 		return "the sponsor has declared this publisher dead"
+	case s.config.LockID != 0 && last.GetLockId() == s.config.LockID: // An earlier run of this publisher, whose end is under way.
 	case r.registered == 0 && last.GetId() != 0 && !runlog.IsFinished(last) && s.followsOwnStart(now, r.read.Time.Time(), time.UnixMilli(last.StartedAtMs)):
 		return "it started later"
 	}
