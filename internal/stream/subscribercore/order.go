@@ -148,7 +148,7 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 func (s *Subscription) reportUncertainty(previous protocol.Sequence, uncertainBefore wire.Generation, until protocol.Sequence) {
 	order, after := &s.order, s.order.head
 	switch generation := wire.GetGeneration(previous); {
-	case after == previous && uncertainBefore == 0:
+	case uncertainBefore == 0 && (after == previous || previous == 0 && wire.GetGeneration(after) == 0): // No run has generation 0.
 		return
 	case after == previous:
 		until = uncertainBefore.GetFirstSequence() - 1

@@ -193,6 +193,13 @@ func TestStartScenarios(t *testing.T) {
 		"latest_in_an_overlapping_run": func(_ *testing.T, m *model) {
 			m.requireOneGapAround(m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}}))
 		},
+		"resume_below_the_first_run_is_no_gap": func(t *testing.T, m *model) {
+			m.latest, m.run = wire.Header{}, startRun(1, 0, false)
+			m.publishBatches(2, time.Second)
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: 1}})
+			require.Equal(t, m.getHead(), m.core.GetHead())
+			require.Empty(t, m.listActions(ActionGap))
+		},
 		"resume_in_an_overlapping_run_is_no_gap": func(t *testing.T, m *model) {
 			m.run.next.IsOverlapping = true
 			m.publishBatches(1, time.Second)

@@ -138,8 +138,8 @@ export function reportUncertainty(core: Core, previous: Sequence, uncertainBefor
   const { order, head } = core;
   const generation = getGeneration(previous);
   let after = head;
+  if (uncertainBefore === 0n && (head === previous || (previous === 0n && getGeneration(head) === 0n))) return; // No run has generation 0.
   if (head === previous) {
-    if (uncertainBefore === 0n) return;
     until = getFirstSequence(uncertainBefore) - 1n;
   } else if (previous > 0n && getHigher(generation, order.provisional) < getGeneration(head)) {
     after = getFirstSequence(generation) - 1n; // A run that the ledger never had, such as a thief's, has hidden that one.
