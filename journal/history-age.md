@@ -23,8 +23,8 @@ At full scale a node's disk grew by 707 GB a year: 390 GB of records, 39 GB of o
    and case is, and the records that have left the live state. Event numbers and totals are the same on all nodes, because a rebuild still starts at record 0.
    A query that reaches before the cutoff is refused, also one without a start: a partial sum would look like a whole one.
 6. **A [catch-up](catch-up.md), a restore and a rebuild** compress, move and delete as they go, so they need no more disk than their result.
-7. **An incremental backup** is a history that for ever catches up, from exports that omit its prefix. So it holds no state on a node's word, an interrupted run
-   keeps its records, and it refuses a ledger whose history does not extend its own.
+7. **An incremental backup** is a history that for ever catches up, from exports that omit its prefix. It computes its own state, keeps only records that two members
+   have, and refuses a ledger whose history does not extend its own. Each run reads the start of every segment, and a thirtieth of the records.
 
 ## Options
 
@@ -53,6 +53,9 @@ directory grows by 250 GB a year. What the archive keeps for ever was too small 
 **Wrong guesses.** The plan expected 3 MB of compressed records an epoch; signatures and random amounts leave 4.1. It also had a catch-up copy the peer's state, and the node check only that
 its cold directory exists. An independent review found that the first trusts one member, that an unmounted volume's mount point does exist, and that a wiped node would have needed the whole
 history's space before its first compaction.
+
+A later inspection of the code found that the backup took one member's fork, and even its own lineage, because replay accepts any valid history; and that a backup
+with a lost segment kept reporting success.
 
 **Not done.** The read-back of a cold file may come from the page cache; the scrubber reads it again in each pass. An older release's file is converted only once its last
 segment is full. Salvage copies the local files and writes a whole backup file, so it needs the space of the plain history.

@@ -42,4 +42,7 @@ its own; its record is the settlement. The jurors' signatures are left out: they
 
 The deals' transcript binds the holders to the key, so the key chain also shows whose attestations count. Each capture pauses the application of entries as a local snapshot does.
 
+**Wrong guess.** The first version accepted the holders of any key in the chain. An independent inspection showed that founders who had long been replaced could then attest an edited present
+state with the true root. A state must now await a round of its signers' key, and the verifier must replay a reveal after it. The true reveal verifies only under the key of that time, and a false one changes the root.
+
 An empty node [starts from such a state](catch-up.md#an-empty-node) too.

@@ -53,7 +53,7 @@ func (r *replay) trackContinuity(entry *apiv1.Entry) {
 			r.continuity.unvouched = lineage
 		}
 	}
-	if known := r.options.KnownCheckpoint; known != nil && known.RecordCount == r.ledger.GetRecordCount() && known.RootHash == r.ledger.GetRootHash() {
+	if known := r.options.KnownCheckpoint; known != nil && r.isStartConfirmed() && known.RecordCount == r.ledger.GetRecordCount() && known.RootHash == r.ledger.GetRootHash() {
 		r.continuity.containsKnown = true
 		r.keyChain.trustCurrentState(r.ledger)
 		if r.ledger.GetBeaconState().GetActive() != nil {
@@ -63,6 +63,9 @@ func (r *replay) trackContinuity(entry *apiv1.Entry) {
 }
 
 func (r *replay) checkContinuity() error {
+	if !r.isStartConfirmed() {
+		return fmt.Errorf("%w: it reveals no round after its state", ErrInvalidHeader)
+	}
 	if known := r.options.KnownCheckpoint; known != nil && !r.continuity.containsKnown {
 		cause := "it records no restore that explains this"
 		for _, lineage := range r.report.Lineages {

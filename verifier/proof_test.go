@@ -241,6 +241,7 @@ func TestVerificationStartsOnlyAtAStateThatAMajorityHasAttested(t *testing.T) {
 	saved, summary, err := proof.CompressState(b.CaptureSnapshot())
 	require.NoError(t, err)
 	b.runRound(5, 6)
+	b.runRound(5, 6)
 	saved.KeyChain, err = b.proveLastRound()
 	require.NoError(t, err)
 	start := protocol.Timestamp(summary.TimeMs).Time()
@@ -290,4 +291,47 @@ func BenchmarkProofsAtFullScale(b *testing.B) {
 			b.ReportMetric(float64(proven.SizeVT()-proven.KeyChain.SizeVT()), "proof-bytes")
 		})
 	}
+}
+
+// Founders 1 and 2 have long been replaced. They attest the present state, with the true history, under their own key.
+func TestHoldersOfAnEarlierKeyCannotAttestThePresentState(t *testing.T) {
+	t.Parallel()
+	b := replaceFounders(t)
+	require.NoError(t, b.sealRound(roundMs))
+	snapshot, sealedRound := b.CaptureSnapshot(), b.GetView().UnsignedCheckpoints[0]
+	b.runRound(5, 6)
+	b.runRound(5, 6)
+	chain, err := b.proveLastRound()
+	require.NoError(t, err)
+	founders := startHistoryFrom(t, b, 6)
+	firstSharing := founders.GetBeaconState().Active
+	verifyForgery := func(checkpoint *apiv1.LedgerCheckpoint) error {
+		signed, summary, err := proof.CompressState(snapshot)
+		require.NoError(t, err)
+		summary.BeaconPublicKey, signed.Holders, signed.KeyChain = firstSharing.Commitments[0], firstSharing.Holders, chain
+		for id := 1; id <= 2; id++ {
+			signed.Attestations = append(signed.Attestations,
+				attestation.Sign(machinetest.DeriveKey("member", id), protocol.ReplicaID(id), b.GetAttestationScope(), proof.StateKind, marshalMessage(t, summary)))
+		}
+		var export bytes.Buffer
+		header := &apiv1.ExportHeader{Genesis: b.GetState().GetGenesis(), Checkpoint: checkpoint, FirstRecordIndex: summary.RecordCount}
+		require.NoError(t, b.storeHistory().store.WriteExportPart(&export, header, signed))
+		_, err = verifier.Verify(t.Context(), &export, verifier.Options{From: b.GetView().Time.Time()})
+		return err
+	}
+	require.ErrorContains(t, verifyForgery(b.GetCheckpoint()), "does not await a round of beacon key")
+
+	relabeled := sealedRound.CloneVT()
+	relabeled.PublicKey = firstSharing.Commitments[0]
+	snapshot.Header.UnsignedCheckpoints = []*apiv1.LedgerCheckpoint{relabeled}
+	require.ErrorContains(t, verifyForgery(b.GetCheckpoint()), "does not sign these records")
+
+	selfSigned := relabeled.CloneVT()
+	selfSigned.Signature = founders.newThresholdSigner(firstSharing, 1, 2)(b.GetScheme().EncodeCheckpointMessage(selfSigned))
+	require.ErrorContains(t, verifyForgery(selfSigned), "reveals no round after its state")
+}
+
+// startHistoryFrom returns the first recordCount records of source.
+func startHistoryFrom(t *testing.T, source *historyBuilder, recordCount int) *historyBuilder {
+	return (&historyBuilder{Machine: source.Machine, t: t, records: source.records[:recordCount]}).forkHistory()
 }

@@ -50,3 +50,8 @@ func (r *replay) startAtSignedState() {
 	}
 	r.continuity.unvouched = nil // The key chain has reached the state's key.
 }
+
+// isStartConfirmed is false until a recorded reveal has shown that the signers of a state were the members of its time.
+func (r *replay) isStartConfirmed() bool {
+	return r.report.StartTime.IsZero() || r.report.RoundCount > 0
+}

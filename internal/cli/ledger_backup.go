@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -10,8 +12,13 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
+
+// confirmationInterval lets a follower apply what the exporting node has.
+const confirmationInterval = 200 * time.Millisecond
 
 type retentionFlags struct {
 	Retention     time.Duration `env:"STREAMJURY_RETENTION" placeholder:"DURATION" help:"Age, such as 720h, after which the history moves to --cold-directory and its index is deleted. The default keeps everything in the data directory."`
@@ -52,17 +59,38 @@ func (c *ledgerBackupCommand) updateDirectory(s *session, key identity.PrivateKe
 	if err != nil {
 		return err
 	}
+	network, err := s.getNetwork()
+	if err != nil {
+		return err
+	}
 	var byteCount int64
 	summary, err := node.UpdateBackupDirectory(ledger.Genesis(), c.Directory, func(request *apiv1.ExportRequest, writer io.Writer) (err error) {
 		byteCount, err = s.download(writer, func(ledger *client.Client, ctx context.Context, writer io.Writer) error {
 			return ledger.ExportPart(ctx, request, writer)
 		})
 		return err
-	})
+	}, func(head *replica.Head) error { return s.confirmHead(network.Members, head) })
 	if err != nil {
 		return err
 	}
 	return s.printRecord(describeHistory(output.NewRecord("directory", c.Directory).Add("byte_count", byteCount), summary))
+}
+
+// confirmHead waits, within the timeout, until two of members, or the only one, have the records of head.
+func (s *session) confirmHead(members []*apiv1.LedgerMember, head *replica.Head) error {
+	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
+	defer cancel()
+	for requiredCount := min(2, len(members)); ctx.Err() == nil; _ = retry.Sleep(ctx, confirmationInterval) {
+		confirmedCount := 0
+		for _, member := range members {
+			if held := s.queryLedgerNode(member, head.RecordCount).GetHead(); held.GetRecordCount() == head.RecordCount && bytes.Equal(held.RootHash, head.RootHash) {
+				if confirmedCount++; confirmedCount == requiredCount {
+					return nil
+				}
+			}
+		}
+	}
+	return fmt.Errorf("%w: no second member has the %d downloaded records with root %x", client.ErrUnavailable, head.RecordCount, head.RootHash)
 }
 
 // openBackup opens a backup file or the directory of an incremental backup.

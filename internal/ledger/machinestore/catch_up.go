@@ -57,6 +57,10 @@ type catchUp struct {
 	// ledger is ahead of store only at a signed state, until the records before that are copied. It is nil after a failure.
 	ledger *machine.Machine
 	store  *historystore.Store
+	// isStateUnconfirmed is true from a signed state until a reveal has been replayed on it; see proof.OpenSignedState.
+	isStateUnconfirmed bool
+	// confirm, unless nil, must accept the stored records before they count as progress.
+	confirm func(*replica.Head) error
 	// unsavedBytes and uncompactedBytes count the records since the last saveProgress and the last compaction.
 	unsavedBytes, uncompactedBytes int64
 }
@@ -86,6 +90,7 @@ func (c *catchUp) Open() (_ *replica.Head, err error) {
 		}
 		c.store = c.ownStore
 	}
+	c.isStateUnconfirmed = c.isCopying()
 	return getHead(new(c.store.GetTree())), nil
 }
 
@@ -126,7 +131,7 @@ func (c *catchUp) UseSignedState(encoded []byte) {
 		return
 	}
 	if ledger, err := proof.OpenSignedState(signed); err == nil && ledger.GetRecordCount() > c.ledger.GetRecordCount() {
-		c.ledger = ledger
+		c.ledger, c.isStateUnconfirmed = ledger, true
 	}
 }
 
@@ -168,10 +173,12 @@ func readRecordBatch(source io.Reader, startIndex, endIndex uint64) (records [][
 
 // replayRecords stores only records that have passed every check, because a salvage trusts the surplus of a store.
 func (c *catchUp) replayRecords(records [][]byte) error {
+	previousCheckpoint := c.ledger.GetCheckpoint()
 	hashes, err := c.ledger.ReplayChecked(records, c.own.Header.RecordCount == 0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
 	}
+	c.isStateUnconfirmed = c.isStateUnconfirmed && c.ledger.GetCheckpoint() == previousCheckpoint
 	for index, record := range records {
 		if err := c.store.AppendHashed(record, hashes[index]); err != nil {
 			return err
@@ -210,6 +217,14 @@ func (c *catchUp) countRecords(records [][]byte) error {
 }
 
 func (c *catchUp) saveProgress() error {
+	if c.isStateUnconfirmed && !c.isCopying() {
+		return nil // Open would take the state for a confirmed one.
+	}
+	if c.confirm != nil {
+		if err := c.confirm(getHead(c.ledger.GetTree())); err != nil {
+			return err
+		}
+	}
 	c.unsavedBytes = 0
 	return c.store.WriteProgress(func(writer io.Writer) error {
 		return storage.EncodeSnapshot(writer, c.config.getNetworkID(), consensus.SnapshotMetadata{}, func(content io.Writer) error {
@@ -263,6 +278,9 @@ func (c *catchUp) Discard() error {
 }
 
 func (c *catchUp) Save(writer io.Writer) error {
+	if c.isStateUnconfirmed {
+		return fmt.Errorf("%w: it reveals no round after its signed state", replica.ErrBadTransfer)
+	}
 	if err := c.store.Sync(); err != nil {
 		return markSuperseded(err)
 	}

@@ -277,3 +277,15 @@ func TestCopyBeforeASignedStateResumesWithoutThatState(t *testing.T) {
 	require.Positive(t, runCatchUp(t, receiver, ledger.Machine))
 	require.EqualValues(t, 5, receiver.GetMachine().GetState().GetBalance(recipientKey))
 }
+
+func TestSignedStateIsNotInstalledWithoutALaterReveal(t *testing.T) {
+	ledger := runLedger(t, vfs.NewMem())
+	signedState := signState(t, ledger, machinetest.DeriveKey("member", 1))
+	receiver, sealed := openEmptyMachine(t, ledger.Genesis, vfs.NewMem()), ledger.GetMachine().GetCheckpoint()
+	catchUp, _, frames := startCatchUp(t, receiver, ledger.Machine)
+	catchUp.UseSignedState(signedState)
+	require.NoError(t, catchUp.ReadRecords(frames, &replica.Head{RecordCount: sealed.RecordCount, RootHash: sealed.RootHash}))
+	require.ErrorContains(t, catchUp.Save(io.Discard), "reveals no round")
+	require.NoError(t, catchUp.Close())
+	require.Zero(t, runCatchUp(t, receiver, ledger.Machine))
+}

@@ -17,9 +17,16 @@ import (
 
 // An incremental backup is the history directory of a machine that stays at the genesis, and for ever catches up.
 
-// UpdateBackup adds the records of an export to the backup in config.Directory. openExport may omit those of its argument.
-// A failure keeps the records up to it.
-func UpdateBackup(config Config, openExport func(held *replica.Head) io.Reader) (_ HistorySummary, err error) {
+// BackupSource is the ledger as an incremental backup sees it.
+type BackupSource struct {
+	// OpenExport may omit the records of held.
+	OpenExport func(held *replica.Head) io.Reader
+	// Confirm returns an error unless two members have the records of head. Replay alone accepts one member's fork or lineage.
+	Confirm func(head *replica.Head) error
+}
+
+// UpdateBackup adds the records of an export to the backup in config.Directory. A failure keeps the confirmed ones.
+func UpdateBackup(config Config, source BackupSource) (_ HistorySummary, err error) {
 	config.Retention = historystore.Retention{SegmentBytes: config.Retention.GetSegmentBytes()}
 	backup, err := Open(config)
 	if err != nil {
@@ -30,6 +37,7 @@ func UpdateBackup(config Config, openExport func(held *replica.Head) io.Reader) 
 		return HistorySummary{}, err
 	}
 	update := backup.startCatchUp()
+	update.confirm = source.Confirm
 	held, err := update.Open()
 	if err != nil {
 		return HistorySummary{}, err
@@ -37,7 +45,10 @@ func UpdateBackup(config Config, openExport func(held *replica.Head) io.Reader) 
 	if held.RecordCount == 0 && backup.store.HasProgress() {
 		return HistorySummary{}, errors.New("the directory holds a damaged backup, or one of another network; use a new directory")
 	}
-	err = update.readExport(bufio.NewReaderSize(openExport(held), history.IOBufferSize))
+	if err := update.store.CheckSample(); err != nil {
+		return HistorySummary{}, fmt.Errorf("the backup is damaged, so use a new directory: %w", err)
+	}
+	err = update.readExport(bufio.NewReaderSize(source.OpenExport(held), history.IOBufferSize))
 	if err = errors.Join(err, update.Close()); err != nil {
 		return HistorySummary{}, err
 	}

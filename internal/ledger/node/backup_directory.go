@@ -23,8 +23,10 @@ func getBackupConfig(initial *apiv1.Genesis, directory string) machinestore.Conf
 }
 
 // UpdateBackupDirectory brings the incremental backup in directory, which may be missing, up to date. export writes the answer
-// to its request.
-func UpdateBackupDirectory(initial *apiv1.Genesis, directory string, export func(*apiv1.ExportRequest, io.Writer) error) (machinestore.HistorySummary, error) {
+// to its request, and confirm is as in machinestore.BackupSource.
+func UpdateBackupDirectory(
+	initial *apiv1.Genesis, directory string, export func(*apiv1.ExportRequest, io.Writer) error, confirm func(*replica.Head) error,
+) (machinestore.HistorySummary, error) {
 	lock, err := lockDirectory(vfs.Default, directory)
 	if err != nil {
 		return machinestore.HistorySummary{}, err
@@ -32,12 +34,12 @@ func UpdateBackupDirectory(initial *apiv1.Genesis, directory string, export func
 	defer lock.Close()
 	download := new(pipedReader)
 	defer download.Close()
-	return machinestore.UpdateBackup(getBackupConfig(initial, directory), func(held *replica.Head) io.Reader {
+	return machinestore.UpdateBackup(getBackupConfig(initial, directory), machinestore.BackupSource{Confirm: confirm, OpenExport: func(held *replica.Head) io.Reader {
 		download.write = func(writer io.Writer) error {
 			return export(&apiv1.ExportRequest{FirstRecordIndex: held.RecordCount, PrefixRootHash: held.RootHash}, writer)
 		}
 		return download
-	})
+	}})
 }
 
 // OpenBackupDirectory returns the incremental backup in directory as a backup file, which can seek only to its start.

@@ -66,7 +66,7 @@ func TestIncrementalBackupDownloadsOnlyNewRecordsAndRestores(t *testing.T) {
 			}
 			_, err := writer.Write(export.Bytes()[:export.Len()-lostBytes])
 			return err
-		})
+		}, nil)
 		return firstIndex, summary.RecordCount, err
 	}
 	earlier := l.takeBackup()

@@ -74,6 +74,10 @@ func (s *service) Export(ctx context.Context, request *apiv1.ExportRequest, stre
 			return err
 		}
 		header.FirstRecordIndex = summary.RecordCount
+		// The next checkpoint covers the reveal of this one, which a verifier needs after the state.
+		if header.Checkpoint, err = s.waitForCheckpoint(ctx, s.ledger.getRecordCount()); err != nil {
+			return err
+		}
 	}
 	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error { return s.ledger.GetHistory().WriteExportPart(writer, header, start) })
 }

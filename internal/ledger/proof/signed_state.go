@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -90,7 +91,8 @@ func VerifyStateAttestations(signed *apiv1.SignedState) (*apiv1.StateSummary, er
 	return summary, nil
 }
 
-// OpenSignedState returns the machine at a state that VerifyStateAttestations accepts.
+// OpenSignedState returns the machine at a state that VerifyStateAttestations accepts. Its signers may have been replaced long
+// before its time. The caller must therefore replay a reveal that follows it, which only the key of that time has signed.
 func OpenSignedState(signed *apiv1.SignedState) (*machine.Machine, error) {
 	summary, err := VerifyStateAttestations(signed)
 	if err != nil {
@@ -105,5 +107,16 @@ func OpenSignedState(signed *apiv1.SignedState) (*machine.Machine, error) {
 	if hash := sha256.Sum256(content); !bytes.Equal(hash[:], summary.StateHash) {
 		return nil, fmt.Errorf("state has SHA-256 %x, and the members attested %x", hash, summary.StateHash)
 	}
-	return machine.ReadSnapshot(signed.KeyChain.Genesis, nil, bufio.NewReader(bytes.NewReader(content)))
+	ledger, err := machine.ReadSnapshot(signed.KeyChain.Genesis, nil, bufio.NewReader(bytes.NewReader(content)))
+	if err != nil {
+		return nil, err
+	}
+	unsigned := ledger.GetView().UnsignedCheckpoints
+	isOfOtherKey := func(round *apiv1.LedgerCheckpoint) bool {
+		return !bytes.Equal(round.PublicKey, summary.BeaconPublicKey)
+	}
+	if len(unsigned) == 0 || slices.ContainsFunc(unsigned, isOfOtherKey) {
+		return nil, fmt.Errorf("the state does not await a round of beacon key %x, whose holders have attested it", summary.BeaconPublicKey)
+	}
+	return ledger, nil
 }
