@@ -133,7 +133,7 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	case errors.Is(err, ErrUnknownStream):
 		s.endErr = cmp.Or(s.endErr, err)
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
-	case errors.Is(err, ErrDenied) && s.renewal.startedAt.After(s.grant.getExpiry()), errors.Is(err, ErrUntrusted) && now.After(s.grant.getExpiry()):
+	case errors.Is(err, issuerclient.ErrRevoked), errors.Is(err, ErrDenied) && s.renewal.startedAt.After(s.grant.getExpiry()), errors.Is(err, ErrUntrusted) && now.After(s.grant.getExpiry()):
 		s.endErr = err // A closure's error would state that the remaining messages were delivered.
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
 	default:

@@ -125,8 +125,10 @@ type TicketResult struct {
 	// With the code `not_found` it is the last grant of a closed stream.
 	Grant *Grant `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	// A Connect code, as its number, or 0 for success.
-	ErrorCode     uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	ErrorCode    uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// The sponsor has revoked the token's account, so the subscription ends at once.
+	IsRevoked     bool `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *TicketResult) GetErrorMessage() string {
 		return x.ErrorMessage
 	}
 	return ""
+}
+
+func (x *TicketResult) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
 }
 
 // IssueTicketRequest asks for the tickets of one subscriber key.
@@ -1962,12 +1971,14 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12=\n" +
 	"\brequests\x18\x02 \x03(\v2!.streamjury.v1.IssueTicketRequestR\brequests\"M\n" +
 	"\x14IssueTicketsResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.streamjury.v1.TicketResultR\aresults\"~\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.streamjury.v1.TicketResultR\aresults\"\x9d\x01\n" +
 	"\fTicketResult\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantR\x05grant\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xa4\x03\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x04 \x01(\bR\tisRevoked\"\xa4\x03\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +

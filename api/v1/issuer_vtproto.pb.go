@@ -76,6 +76,7 @@ func (m *TicketResult) CloneVT() *TicketResult {
 	r.Grant = m.Grant.CloneVT()
 	r.ErrorCode = m.ErrorCode
 	r.ErrorMessage = m.ErrorMessage
+	r.IsRevoked = m.IsRevoked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -812,6 +813,9 @@ func (this *TicketResult) EqualVT(that *TicketResult) bool {
 		return false
 	}
 	if this.ErrorMessage != that.ErrorMessage {
+		return false
+	}
+	if this.IsRevoked != that.IsRevoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1813,6 +1817,16 @@ func (m *TicketResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRevoked {
+		i--
+		if m.IsRevoked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.ErrorMessage) > 0 {
 		i -= len(m.ErrorMessage)
@@ -3467,6 +3481,9 @@ func (m *TicketResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsRevoked {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4388,6 +4405,26 @@ func (m *TicketResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ErrorMessage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRevoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -227,8 +227,10 @@ type Sponsor struct {
 	ServiceKeyEscrowed bool `protobuf:"varint,9,opt,name=service_key_escrowed,json=serviceKeyEscrowed,proto3" json:"service_key_escrowed,omitempty"`
 	// Increases with each StoreReplacedSecrets.
 	ReplacedSecretsVersion uint64 `protobuf:"varint,10,opt,name=replaced_secrets_version,json=replacedSecretsVersion,proto3" json:"replaced_secrets_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Oldest first. An expired one stays until the next RevokeAccounts.
+	Revocations   []*Revocation `protobuf:"bytes,80,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sponsor) Reset() {
@@ -331,6 +333,84 @@ func (x *Sponsor) GetReplacedSecretsVersion() uint64 {
 	return 0
 }
 
+func (x *Sponsor) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// Revocation ends the access of one of a sponsor's subscriber accounts, without naming it.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the account under the sponsor's account secret. Issuers deny the account until denied_until_ms.
+	AccountHash   []byte `protobuf:"bytes,1,opt,name=account_hash,json=accountHash,proto3" json:"account_hash,omitempty"`
+	DeniedUntilMs int64  `protobuf:"varint,2,opt,name=denied_until_ms,json=deniedUntilMs,proto3" json:"denied_until_ms,omitempty"`
+	// Until keys_until_ms, relays close each ticket whose revocation_tag one of these keys computes.
+	TicketKeys    [][]byte `protobuf:"bytes,3,rep,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`
+	KeysUntilMs   int64    `protobuf:"varint,4,opt,name=keys_until_ms,json=keysUntilMs,proto3" json:"keys_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Revocation) GetAccountHash() []byte {
+	if x != nil {
+		return x.AccountHash
+	}
+	return nil
+}
+
+func (x *Revocation) GetDeniedUntilMs() int64 {
+	if x != nil {
+		return x.DeniedUntilMs
+	}
+	return 0
+}
+
+func (x *Revocation) GetTicketKeys() [][]byte {
+	if x != nil {
+		return x.TicketKeys
+	}
+	return nil
+}
+
+func (x *Revocation) GetKeysUntilMs() int64 {
+	if x != nil {
+		return x.KeysUntilMs
+	}
+	return 0
+}
+
 // KeyEscrow keeps a sponsor's retained messages readable when every holder of a replaced service key's payload secrets is
 // gone. The ledger cannot decrypt it.
 type KeyEscrow struct {
@@ -346,7 +426,7 @@ type KeyEscrow struct {
 
 func (x *KeyEscrow) Reset() {
 	*x = KeyEscrow{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	mi := &file_streamjury_v1_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +438,7 @@ func (x *KeyEscrow) String() string {
 func (*KeyEscrow) ProtoMessage() {}
 
 func (x *KeyEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	mi := &file_streamjury_v1_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +451,7 @@ func (x *KeyEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyEscrow.ProtoReflect.Descriptor instead.
 func (*KeyEscrow) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeyEscrow) GetSponsorId() uint32 {
@@ -407,7 +487,7 @@ type EscrowedKey struct {
 
 func (x *EscrowedKey) Reset() {
 	*x = EscrowedKey{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	mi := &file_streamjury_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +499,7 @@ func (x *EscrowedKey) String() string {
 func (*EscrowedKey) ProtoMessage() {}
 
 func (x *EscrowedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	mi := &file_streamjury_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +512,7 @@ func (x *EscrowedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowedKey.ProtoReflect.Descriptor instead.
 func (*EscrowedKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EscrowedKey) GetServiceKey() []byte {
@@ -467,14 +547,16 @@ type SponsorServices struct {
 	// Empty when the sponsor runs no sentinel.
 	SentinelAddresses []string `protobuf:"bytes,3,rep,name=sentinel_addresses,json=sentinelAddresses,proto3" json:"sentinel_addresses,omitempty"`
 	// The sponsor key's signature of service_key, of at most 256 bytes. The ledger does not interpret it.
-	Endorsement   []byte `protobuf:"bytes,4,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	Endorsement []byte `protobuf:"bytes,4,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// Rules 4. The key of Revocation.account_hash, encrypted for service_key. It is required while a revocation is in force.
+	AccountSecret []byte `protobuf:"bytes,80,opt,name=account_secret,json=accountSecret,proto3" json:"account_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SponsorServices) Reset() {
 	*x = SponsorServices{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[3]
+	mi := &file_streamjury_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +568,7 @@ func (x *SponsorServices) String() string {
 func (*SponsorServices) ProtoMessage() {}
 
 func (x *SponsorServices) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[3]
+	mi := &file_streamjury_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +581,7 @@ func (x *SponsorServices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorServices.ProtoReflect.Descriptor instead.
 func (*SponsorServices) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SponsorServices) GetServiceKey() []byte {
@@ -526,6 +608,13 @@ func (x *SponsorServices) GetSentinelAddresses() []string {
 func (x *SponsorServices) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *SponsorServices) GetAccountSecret() []byte {
+	if x != nil {
+		return x.AccountSecret
 	}
 	return nil
 }
@@ -579,7 +668,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[4]
+	mi := &file_streamjury_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +680,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[4]
+	mi := &file_streamjury_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +693,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Relay) GetId() uint32 {
@@ -797,7 +886,7 @@ type RelayEndpoint struct {
 
 func (x *RelayEndpoint) Reset() {
 	*x = RelayEndpoint{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[5]
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +898,7 @@ func (x *RelayEndpoint) String() string {
 func (*RelayEndpoint) ProtoMessage() {}
 
 func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[5]
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +911,7 @@ func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayEndpoint.ProtoReflect.Descriptor instead.
 func (*RelayEndpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RelayEndpoint) GetRelayId() uint32 {
@@ -884,7 +973,7 @@ type StreamSettings struct {
 
 func (x *StreamSettings) Reset() {
 	*x = StreamSettings{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +985,7 @@ func (x *StreamSettings) String() string {
 func (*StreamSettings) ProtoMessage() {}
 
 func (x *StreamSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +998,7 @@ func (x *StreamSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSettings.ProtoReflect.Descriptor instead.
 func (*StreamSettings) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamSettings) GetName() string {
@@ -1025,7 +1114,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1126,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1139,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stream) GetId() uint32 {
@@ -1243,7 +1332,7 @@ type IssuerAudience struct {
 
 func (x *IssuerAudience) Reset() {
 	*x = IssuerAudience{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1344,7 @@ func (x *IssuerAudience) String() string {
 func (*IssuerAudience) ProtoMessage() {}
 
 func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1357,7 @@ func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerAudience.ProtoReflect.Descriptor instead.
 func (*IssuerAudience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuerAudience) GetIssuerIndex() uint32 {
@@ -1339,7 +1428,7 @@ type StreamStanding struct {
 
 func (x *StreamStanding) Reset() {
 	*x = StreamStanding{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1440,7 @@ func (x *StreamStanding) String() string {
 func (*StreamStanding) ProtoMessage() {}
 
 func (x *StreamStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1453,7 @@ func (x *StreamStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStanding.ProtoReflect.Descriptor instead.
 func (*StreamStanding) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamStanding) GetProblems() []StreamProblem {
@@ -1469,7 +1558,7 @@ type StreamRoute struct {
 
 func (x *StreamRoute) Reset() {
 	*x = StreamRoute{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1570,7 @@ func (x *StreamRoute) String() string {
 func (*StreamRoute) ProtoMessage() {}
 
 func (x *StreamRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1583,7 @@ func (x *StreamRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRoute.ProtoReflect.Descriptor instead.
 func (*StreamRoute) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamRoute) GetStreamId() uint32 {
@@ -1648,7 +1737,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1749,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1762,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyChange) GetTimeMs() int64 {
@@ -1701,7 +1790,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1802,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1815,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1766,7 +1855,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1867,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1880,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -1924,7 +2013,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2025,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2038,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -2131,7 +2220,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2232,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2245,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -2199,7 +2288,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2300,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2313,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -2318,7 +2407,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2419,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2432,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -2412,7 +2501,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[18]
+	mi := &file_streamjury_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2513,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[18]
+	mi := &file_streamjury_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2526,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -2514,7 +2603,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x18streamjury/v1/runs.proto\"\xb3\x03\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x18streamjury/v1/runs.proto\"\xf0\x03\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -2528,7 +2617,15 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x12service_key_change\x18\b \x01(\v2\x18.streamjury.v1.KeyChangeR\x10serviceKeyChange\x120\n" +
 	"\x14service_key_escrowed\x18\t \x01(\bR\x12serviceKeyEscrowed\x128\n" +
 	"\x18replaced_secrets_version\x18\n" +
-	" \x01(\x04R\x16replacedSecretsVersion\"\x85\x01\n" +
+	" \x01(\x04R\x16replacedSecretsVersion\x12;\n" +
+	"\vrevocations\x18P \x03(\v2\x19.streamjury.v1.RevocationR\vrevocations\"\x9c\x01\n" +
+	"\n" +
+	"Revocation\x12!\n" +
+	"\faccount_hash\x18\x01 \x01(\fR\vaccountHash\x12&\n" +
+	"\x0fdenied_until_ms\x18\x02 \x01(\x03R\rdeniedUntilMs\x12\x1f\n" +
+	"\vticket_keys\x18\x03 \x03(\fR\n" +
+	"ticketKeys\x12\"\n" +
+	"\rkeys_until_ms\x18\x04 \x01(\x03R\vkeysUntilMs\"\x85\x01\n" +
 	"\tKeyEscrow\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12.\n" +
@@ -2540,13 +2637,14 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"ciphertext\x18\x02 \x01(\fR\n" +
 	"ciphertext\x12$\n" +
-	"\x0ereplaced_at_ms\x18\x03 \x01(\x03R\freplacedAtMs\"\xae\x01\n" +
+	"\x0ereplaced_at_ms\x18\x03 \x01(\x03R\freplacedAtMs\"\xd5\x01\n" +
 	"\x0fSponsorServices\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12)\n" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
 	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
-	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"\x84\a\n" +
+	"\vendorsement\x18\x04 \x01(\fR\vendorsement\x12%\n" +
+	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\x84\a\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -2793,62 +2891,64 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
 	(StreamProblem)(0),      // 2: streamjury.v1.StreamProblem
 	(*Sponsor)(nil),         // 3: streamjury.v1.Sponsor
-	(*KeyEscrow)(nil),       // 4: streamjury.v1.KeyEscrow
-	(*EscrowedKey)(nil),     // 5: streamjury.v1.EscrowedKey
-	(*SponsorServices)(nil), // 6: streamjury.v1.SponsorServices
-	(*Relay)(nil),           // 7: streamjury.v1.Relay
-	(*RelayEndpoint)(nil),   // 8: streamjury.v1.RelayEndpoint
-	(*StreamSettings)(nil),  // 9: streamjury.v1.StreamSettings
-	(*Stream)(nil),          // 10: streamjury.v1.Stream
-	(*IssuerAudience)(nil),  // 11: streamjury.v1.IssuerAudience
-	(*StreamStanding)(nil),  // 12: streamjury.v1.StreamStanding
-	(*StreamRoute)(nil),     // 13: streamjury.v1.StreamRoute
-	(*KeyChange)(nil),       // 14: streamjury.v1.KeyChange
-	(*AuditTarget)(nil),     // 15: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 16: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 17: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 18: streamjury.v1.Period
-	(*Settlement)(nil),      // 19: streamjury.v1.Settlement
-	(*Payment)(nil),         // 20: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 21: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 22: streamjury.v1.RelayPenalties
-	(*FormerPublisher)(nil), // 23: streamjury.v1.FormerPublisher
-	(*Run)(nil),             // 24: streamjury.v1.Run
+	(*Revocation)(nil),      // 4: streamjury.v1.Revocation
+	(*KeyEscrow)(nil),       // 5: streamjury.v1.KeyEscrow
+	(*EscrowedKey)(nil),     // 6: streamjury.v1.EscrowedKey
+	(*SponsorServices)(nil), // 7: streamjury.v1.SponsorServices
+	(*Relay)(nil),           // 8: streamjury.v1.Relay
+	(*RelayEndpoint)(nil),   // 9: streamjury.v1.RelayEndpoint
+	(*StreamSettings)(nil),  // 10: streamjury.v1.StreamSettings
+	(*Stream)(nil),          // 11: streamjury.v1.Stream
+	(*IssuerAudience)(nil),  // 12: streamjury.v1.IssuerAudience
+	(*StreamStanding)(nil),  // 13: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 14: streamjury.v1.StreamRoute
+	(*KeyChange)(nil),       // 15: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 16: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 17: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 18: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 19: streamjury.v1.Period
+	(*Settlement)(nil),      // 20: streamjury.v1.Settlement
+	(*Payment)(nil),         // 21: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 22: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 23: streamjury.v1.RelayPenalties
+	(*FormerPublisher)(nil), // 24: streamjury.v1.FormerPublisher
+	(*Run)(nil),             // 25: streamjury.v1.Run
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
-	6,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	14, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
-	5,  // 2: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
-	0,  // 3: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	22, // 4: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	9,  // 5: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
-	1,  // 6: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	12, // 7: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	14, // 8: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	11, // 9: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
-	13, // 10: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
-	2,  // 11: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	8,  // 12: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	14, // 13: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	23, // 14: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
-	24, // 15: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
-	8,  // 16: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	16, // 17: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	18, // 18: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	20, // 19: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	21, // 20: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	17, // 21: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
+	15, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	4,  // 2: streamjury.v1.Sponsor.revocations:type_name -> streamjury.v1.Revocation
+	6,  // 3: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
+	0,  // 4: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
+	23, // 5: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	10, // 6: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	1,  // 7: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
+	13, // 8: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	15, // 9: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	12, // 10: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
+	14, // 11: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
+	2,  // 12: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	9,  // 13: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	15, // 14: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	24, // 15: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
+	25, // 16: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
+	9,  // 17: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	17, // 18: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	19, // 19: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	21, // 20: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	22, // 21: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	18, // 22: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2864,7 +2964,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

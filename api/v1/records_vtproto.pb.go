@@ -46,6 +46,13 @@ func (m *Sponsor) CloneVT() *Sponsor {
 		copy(tmpContainer, rhs)
 		r.IssuerHeartbeatsMs = tmpContainer
 	}
+	if rhs := m.Revocations; rhs != nil {
+		tmpContainer := make([]*Revocation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Revocations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -54,6 +61,38 @@ func (m *Sponsor) CloneVT() *Sponsor {
 }
 
 func (m *Sponsor) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Revocation) CloneVT() *Revocation {
+	if m == nil {
+		return (*Revocation)(nil)
+	}
+	r := new(Revocation)
+	r.DeniedUntilMs = m.DeniedUntilMs
+	r.KeysUntilMs = m.KeysUntilMs
+	if rhs := m.AccountHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AccountHash = tmpBytes
+	}
+	if rhs := m.TicketKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.TicketKeys = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Revocation) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -141,6 +180,11 @@ func (m *SponsorServices) CloneVT() *SponsorServices {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Endorsement = tmpBytes
+	}
+	if rhs := m.AccountSecret; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AccountSecret = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -744,11 +788,62 @@ func (this *Sponsor) EqualVT(that *Sponsor) bool {
 	if this.ReplacedSecretsVersion != that.ReplacedSecretsVersion {
 		return false
 	}
+	if len(this.Revocations) != len(that.Revocations) {
+		return false
+	}
+	for i, vx := range this.Revocations {
+		vy := that.Revocations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Revocation{}
+			}
+			if q == nil {
+				q = &Revocation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Sponsor) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Sponsor)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Revocation) EqualVT(that *Revocation) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.AccountHash) != string(that.AccountHash) {
+		return false
+	}
+	if this.DeniedUntilMs != that.DeniedUntilMs {
+		return false
+	}
+	if len(this.TicketKeys) != len(that.TicketKeys) {
+		return false
+	}
+	for i, vx := range this.TicketKeys {
+		vy := that.TicketKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.KeysUntilMs != that.KeysUntilMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Revocation) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Revocation)
 	if !ok {
 		return false
 	}
@@ -852,6 +947,9 @@ func (this *SponsorServices) EqualVT(that *SponsorServices) bool {
 		}
 	}
 	if string(this.Endorsement) != string(that.Endorsement) {
+		return false
+	}
+	if string(this.AccountSecret) != string(that.AccountSecret) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1793,6 +1891,20 @@ func (m *Sponsor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Revocations) > 0 {
+		for iNdEx := len(m.Revocations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Revocations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.ReplacedSecretsVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedSecretsVersion))
 		i--
@@ -1884,6 +1996,65 @@ func (m *Sponsor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Revocation) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Revocation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeysUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysUntilMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.TicketKeys) > 0 {
+		for iNdEx := len(m.TicketKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TicketKeys[iNdEx])
+			copy(dAtA[i:], m.TicketKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TicketKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.DeniedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeniedUntilMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.AccountHash) > 0 {
+		i -= len(m.AccountHash)
+		copy(dAtA[i:], m.AccountHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccountHash)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2028,6 +2199,15 @@ func (m *SponsorServices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AccountSecret) > 0 {
+		i -= len(m.AccountSecret)
+		copy(dAtA[i:], m.AccountSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccountSecret)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Endorsement) > 0 {
 		i -= len(m.Endorsement)
@@ -3815,6 +3995,38 @@ func (m *Sponsor) SizeVT() (n int) {
 	if m.ReplacedSecretsVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedSecretsVersion))
 	}
+	if len(m.Revocations) > 0 {
+		for _, e := range m.Revocations {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Revocation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.AccountHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeniedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeniedUntilMs))
+	}
+	if len(m.TicketKeys) > 0 {
+		for _, b := range m.TicketKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.KeysUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3890,6 +4102,10 @@ func (m *SponsorServices) SizeVT() (n int) {
 	l = len(m.Endorsement)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AccountSecret)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4991,6 +5207,195 @@ func (m *Sponsor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = append(m.Revocations, &Revocation{})
+			if err := m.Revocations[len(m.Revocations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Revocation) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Revocation: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Revocation: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccountHash = append(m.AccountHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.AccountHash == nil {
+				m.AccountHash = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeniedUntilMs", wireType)
+			}
+			m.DeniedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeniedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TicketKeys = append(m.TicketKeys, make([]byte, postIndex-iNdEx))
+			copy(m.TicketKeys[len(m.TicketKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysUntilMs", wireType)
+			}
+			m.KeysUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeysUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5446,6 +5851,40 @@ func (m *SponsorServices) UnmarshalVT(dAtA []byte) error {
 			m.Endorsement = append(m.Endorsement[:0], dAtA[iNdEx:postIndex]...)
 			if m.Endorsement == nil {
 				m.Endorsement = []byte{}
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccountSecret = append(m.AccountSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.AccountSecret == nil {
+				m.AccountSecret = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -205,6 +205,7 @@ type TransactionBody struct {
 	//	*TransactionBody_EscrowServiceKey
 	//	*TransactionBody_StoreReplacedSecrets
 	//	*TransactionBody_UpdateRuns
+	//	*TransactionBody_RevokeAccounts
 	Action        isTransactionBody_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -547,6 +548,15 @@ func (x *TransactionBody) GetUpdateRuns() *UpdateRuns {
 	return nil
 }
 
+func (x *TransactionBody) GetRevokeAccounts() *RevokeAccounts {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_RevokeAccounts); ok {
+			return x.RevokeAccounts
+		}
+	}
+	return nil
+}
+
 type isTransactionBody_Action interface {
 	isTransactionBody_Action()
 }
@@ -675,6 +685,10 @@ type TransactionBody_UpdateRuns struct {
 	UpdateRuns *UpdateRuns `protobuf:"bytes,60,opt,name=update_runs,json=updateRuns,proto3,oneof"`
 }
 
+type TransactionBody_RevokeAccounts struct {
+	RevokeAccounts *RevokeAccounts `protobuf:"bytes,80,opt,name=revoke_accounts,json=revokeAccounts,proto3,oneof"`
+}
+
 func (*TransactionBody_Transfer) isTransactionBody_Action() {}
 
 func (*TransactionBody_LaunchNetwork) isTransactionBody_Action() {}
@@ -736,6 +750,8 @@ func (*TransactionBody_EscrowServiceKey) isTransactionBody_Action() {}
 func (*TransactionBody_StoreReplacedSecrets) isTransactionBody_Action() {}
 
 func (*TransactionBody_UpdateRuns) isTransactionBody_Action() {}
+
+func (*TransactionBody_RevokeAccounts) isTransactionBody_Action() {}
 
 type Transfer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1864,6 +1880,69 @@ func (x *Audience) GetCoveredPercent() uint32 {
 	return 0
 }
 
+// RevokeAccounts is signed by the sponsor key, under rules 4. Each revocation replaces the one with its account_hash, and
+// one that has expired lifts it.
+type RevokeAccounts struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// The sponsor's current service key, and the SponsorServices.account_secret for it.
+	ServiceKey    []byte `protobuf:"bytes,2,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	AccountSecret []byte `protobuf:"bytes,3,opt,name=account_secret,json=accountSecret,proto3" json:"account_secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeAccounts) Reset() {
+	*x = RevokeAccounts{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeAccounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeAccounts) ProtoMessage() {}
+
+func (x *RevokeAccounts) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeAccounts.ProtoReflect.Descriptor instead.
+func (*RevokeAccounts) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RevokeAccounts) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *RevokeAccounts) GetServiceKey() []byte {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return nil
+}
+
+func (x *RevokeAccounts) GetAccountSecret() []byte {
+	if x != nil {
+		return x.AccountSecret
+	}
+	return nil
+}
+
 // JoinRelay bonds stake from the signer, who becomes the owner.
 type JoinRelay struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1881,7 +1960,7 @@ type JoinRelay struct {
 
 func (x *JoinRelay) Reset() {
 	*x = JoinRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1972,7 @@ func (x *JoinRelay) String() string {
 func (*JoinRelay) ProtoMessage() {}
 
 func (x *JoinRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1985,7 @@ func (x *JoinRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRelay.ProtoReflect.Descriptor instead.
 func (*JoinRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JoinRelay) GetNodeKey() []byte {
@@ -1961,7 +2040,7 @@ type AddStake struct {
 
 func (x *AddStake) Reset() {
 	*x = AddStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2052,7 @@ func (x *AddStake) String() string {
 func (*AddStake) ProtoMessage() {}
 
 func (x *AddStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2065,7 @@ func (x *AddStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStake.ProtoReflect.Descriptor instead.
 func (*AddStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddStake) GetRelayId() uint32 {
@@ -2014,7 +2093,7 @@ type ReduceStake struct {
 
 func (x *ReduceStake) Reset() {
 	*x = ReduceStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2105,7 @@ func (x *ReduceStake) String() string {
 func (*ReduceStake) ProtoMessage() {}
 
 func (x *ReduceStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2118,7 @@ func (x *ReduceStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReduceStake.ProtoReflect.Descriptor instead.
 func (*ReduceStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReduceStake) GetRelayId() uint32 {
@@ -2069,7 +2148,7 @@ type ReplaceNodeKey struct {
 
 func (x *ReplaceNodeKey) Reset() {
 	*x = ReplaceNodeKey{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2160,7 @@ func (x *ReplaceNodeKey) String() string {
 func (*ReplaceNodeKey) ProtoMessage() {}
 
 func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2173,7 @@ func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeKey.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplaceNodeKey) GetRelayId() uint32 {
@@ -2135,7 +2214,7 @@ type UpdateRelay struct {
 
 func (x *UpdateRelay) Reset() {
 	*x = UpdateRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2226,7 @@ func (x *UpdateRelay) String() string {
 func (*UpdateRelay) ProtoMessage() {}
 
 func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2239,7 @@ func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRelay.ProtoReflect.Descriptor instead.
 func (*UpdateRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateRelay) GetRelayId() uint32 {
@@ -2223,7 +2302,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2314,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2327,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetMaintenance) GetRelayId() uint32 {
@@ -2274,7 +2353,7 @@ type LeaveRelay struct {
 
 func (x *LeaveRelay) Reset() {
 	*x = LeaveRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2365,7 @@ func (x *LeaveRelay) String() string {
 func (*LeaveRelay) ProtoMessage() {}
 
 func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2378,7 @@ func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRelay.ProtoReflect.Descriptor instead.
 func (*LeaveRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaveRelay) GetRelayId() uint32 {
@@ -2318,7 +2397,7 @@ type WithdrawStake struct {
 
 func (x *WithdrawStake) Reset() {
 	*x = WithdrawStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2409,7 @@ func (x *WithdrawStake) String() string {
 func (*WithdrawStake) ProtoMessage() {}
 
 func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2422,7 @@ func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawStake.ProtoReflect.Descriptor instead.
 func (*WithdrawStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawStake) GetRelayId() uint32 {
@@ -2367,7 +2446,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2458,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2471,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransactionResult) GetRejectionCode() RejectionCode {
@@ -2425,7 +2504,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd3\x12\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9d\x13\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -2466,7 +2545,8 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x12escrow_service_key\x182 \x01(\v2\x1f.streamjury.v1.EscrowServiceKeyH\x00R\x10escrowServiceKey\x12[\n" +
 	"\x16store_replaced_secrets\x183 \x01(\v2#.streamjury.v1.StoreReplacedSecretsH\x00R\x14storeReplacedSecrets\x12<\n" +
 	"\vupdate_runs\x18< \x01(\v2\x19.streamjury.v1.UpdateRunsH\x00R\n" +
-	"updateRunsB\b\n" +
+	"updateRuns\x12H\n" +
+	"\x0frevoke_accounts\x18P \x01(\v2\x1d.streamjury.v1.RevokeAccountsH\x00R\x0erevokeAccountsB\b\n" +
 	"\x06actionB\x15\n" +
 	"\x13_known_change_count\"t\n" +
 	"\bTransfer\x12#\n" +
@@ -2554,7 +2634,12 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\x12)\n" +
 	"\x10unweighted_count\x18\x03 \x01(\rR\x0funweightedCount\x12+\n" +
 	"\x11websocket_percent\x18\x04 \x01(\rR\x10websocketPercent\x12'\n" +
-	"\x0fcovered_percent\x18\x05 \x01(\rR\x0ecoveredPercent\"\xbe\x01\n" +
+	"\x0fcovered_percent\x18\x05 \x01(\rR\x0ecoveredPercent\"\x95\x01\n" +
+	"\x0eRevokeAccounts\x12;\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x19.streamjury.v1.RevocationR\vrevocations\x12\x1f\n" +
+	"\vservice_key\x18\x02 \x01(\fR\n" +
+	"serviceKey\x12%\n" +
+	"\x0eaccount_secret\x18\x03 \x01(\fR\raccountSecret\"\xbe\x01\n" +
 	"\tJoinRelay\x12\x19\n" +
 	"\bnode_key\x18\x01 \x01(\fR\anodeKey\x12%\n" +
 	"\x0enode_signature\x18\x02 \x01(\fR\rnodeSignature\x12\x18\n" +
@@ -2620,7 +2705,7 @@ func file_streamjury_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(RejectionCode)(0),            // 0: streamjury.v1.RejectionCode
 	(*Transaction)(nil),           // 1: streamjury.v1.Transaction
@@ -2645,25 +2730,27 @@ var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(*ReportPublishRates)(nil),    // 20: streamjury.v1.ReportPublishRates
 	(*ReportAudiences)(nil),       // 21: streamjury.v1.ReportAudiences
 	(*Audience)(nil),              // 22: streamjury.v1.Audience
-	(*JoinRelay)(nil),             // 23: streamjury.v1.JoinRelay
-	(*AddStake)(nil),              // 24: streamjury.v1.AddStake
-	(*ReduceStake)(nil),           // 25: streamjury.v1.ReduceStake
-	(*ReplaceNodeKey)(nil),        // 26: streamjury.v1.ReplaceNodeKey
-	(*UpdateRelay)(nil),           // 27: streamjury.v1.UpdateRelay
-	(*SetMaintenance)(nil),        // 28: streamjury.v1.SetMaintenance
-	(*LeaveRelay)(nil),            // 29: streamjury.v1.LeaveRelay
-	(*WithdrawStake)(nil),         // 30: streamjury.v1.WithdrawStake
-	(*TransactionResult)(nil),     // 31: streamjury.v1.TransactionResult
-	(*SponsorServices)(nil),       // 32: streamjury.v1.SponsorServices
-	(*FlagRelay)(nil),             // 33: streamjury.v1.FlagRelay
-	(*CastVote)(nil),              // 34: streamjury.v1.CastVote
-	(*SentinelRecord)(nil),        // 35: streamjury.v1.SentinelRecord
-	(*WithholdPay)(nil),           // 36: streamjury.v1.WithholdPay
-	(*ReportDeliveryQuality)(nil), // 37: streamjury.v1.ReportDeliveryQuality
-	(*UpdateRuns)(nil),            // 38: streamjury.v1.UpdateRuns
-	(*LedgerMember)(nil),          // 39: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),        // 40: streamjury.v1.StreamSettings
-	(*Period)(nil),                // 41: streamjury.v1.Period
+	(*RevokeAccounts)(nil),        // 23: streamjury.v1.RevokeAccounts
+	(*JoinRelay)(nil),             // 24: streamjury.v1.JoinRelay
+	(*AddStake)(nil),              // 25: streamjury.v1.AddStake
+	(*ReduceStake)(nil),           // 26: streamjury.v1.ReduceStake
+	(*ReplaceNodeKey)(nil),        // 27: streamjury.v1.ReplaceNodeKey
+	(*UpdateRelay)(nil),           // 28: streamjury.v1.UpdateRelay
+	(*SetMaintenance)(nil),        // 29: streamjury.v1.SetMaintenance
+	(*LeaveRelay)(nil),            // 30: streamjury.v1.LeaveRelay
+	(*WithdrawStake)(nil),         // 31: streamjury.v1.WithdrawStake
+	(*TransactionResult)(nil),     // 32: streamjury.v1.TransactionResult
+	(*SponsorServices)(nil),       // 33: streamjury.v1.SponsorServices
+	(*FlagRelay)(nil),             // 34: streamjury.v1.FlagRelay
+	(*CastVote)(nil),              // 35: streamjury.v1.CastVote
+	(*SentinelRecord)(nil),        // 36: streamjury.v1.SentinelRecord
+	(*WithholdPay)(nil),           // 37: streamjury.v1.WithholdPay
+	(*ReportDeliveryQuality)(nil), // 38: streamjury.v1.ReportDeliveryQuality
+	(*UpdateRuns)(nil),            // 39: streamjury.v1.UpdateRuns
+	(*LedgerMember)(nil),          // 40: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 41: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 42: streamjury.v1.Period
+	(*Revocation)(nil),            // 43: streamjury.v1.Revocation
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
@@ -2672,7 +2759,7 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	8,  // 3: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
 	4,  // 4: streamjury.v1.TransactionBody.activate_rules:type_name -> streamjury.v1.ActivateRules
 	5,  // 5: streamjury.v1.TransactionBody.replace_admin_key:type_name -> streamjury.v1.ReplaceAdminKey
-	32, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
+	33, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
 	11, // 7: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
 	13, // 8: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
 	14, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
@@ -2681,35 +2768,37 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	16, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
 	15, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
 	18, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
-	23, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
-	24, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
-	27, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
-	28, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
-	29, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
-	30, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
-	26, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
-	25, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
-	33, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
-	34, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
-	35, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
-	36, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
-	37, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	24, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
+	25, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
+	28, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
+	29, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
+	30, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
+	31, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
+	27, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
+	26, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
+	34, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
+	35, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
+	36, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
+	37, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
+	38, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
 	9,  // 28: streamjury.v1.TransactionBody.escrow_service_key:type_name -> streamjury.v1.EscrowServiceKey
 	10, // 29: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
-	38, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
-	39, // 31: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	12, // 32: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	40, // 33: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	17, // 34: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	19, // 35: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	41, // 36: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	22, // 37: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	0,  // 38: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	39, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
+	23, // 31: streamjury.v1.TransactionBody.revoke_accounts:type_name -> streamjury.v1.RevokeAccounts
+	40, // 32: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	12, // 33: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	41, // 34: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	17, // 35: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	19, // 36: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	42, // 37: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	22, // 38: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	43, // 39: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
+	0,  // 40: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2753,6 +2842,7 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_EscrowServiceKey)(nil),
 		(*TransactionBody_StoreReplacedSecrets)(nil),
 		(*TransactionBody_UpdateRuns)(nil),
+		(*TransactionBody_RevokeAccounts)(nil),
 	}
 	file_streamjury_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
 	file_streamjury_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
@@ -2762,7 +2852,7 @@ func file_streamjury_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_transaction_proto_rawDesc), len(file_streamjury_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -360,6 +360,15 @@ func (m *TransactionBody_UpdateRuns) CloneVT() isTransactionBody_Action {
 	return r
 }
 
+func (m *TransactionBody_RevokeAccounts) CloneVT() isTransactionBody_Action {
+	if m == nil {
+		return (*TransactionBody_RevokeAccounts)(nil)
+	}
+	r := new(TransactionBody_RevokeAccounts)
+	r.RevokeAccounts = m.RevokeAccounts.CloneVT()
+	return r
+}
+
 func (m *Transfer) CloneVT() *Transfer {
 	if m == nil {
 		return (*Transfer)(nil)
@@ -825,6 +834,39 @@ func (m *Audience) CloneVT() *Audience {
 }
 
 func (m *Audience) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RevokeAccounts) CloneVT() *RevokeAccounts {
+	if m == nil {
+		return (*RevokeAccounts)(nil)
+	}
+	r := new(RevokeAccounts)
+	if rhs := m.Revocations; rhs != nil {
+		tmpContainer := make([]*Revocation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Revocations = tmpContainer
+	}
+	if rhs := m.ServiceKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServiceKey = tmpBytes
+	}
+	if rhs := m.AccountSecret; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AccountSecret = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RevokeAccounts) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1856,6 +1898,31 @@ func (this *TransactionBody_UpdateRuns) EqualVT(thatIface isTransactionBody_Acti
 	return true
 }
 
+func (this *TransactionBody_RevokeAccounts) EqualVT(thatIface isTransactionBody_Action) bool {
+	that, ok := thatIface.(*TransactionBody_RevokeAccounts)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RevokeAccounts, that.RevokeAccounts; p != q {
+		if p == nil {
+			p = &RevokeAccounts{}
+		}
+		if q == nil {
+			q = &RevokeAccounts{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Transfer) EqualVT(that *Transfer) bool {
 	if this == that {
 		return true
@@ -2401,6 +2468,45 @@ func (this *Audience) EqualVT(that *Audience) bool {
 
 func (this *Audience) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Audience)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RevokeAccounts) EqualVT(that *RevokeAccounts) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Revocations) != len(that.Revocations) {
+		return false
+	}
+	for i, vx := range this.Revocations {
+		vy := that.Revocations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Revocation{}
+			}
+			if q == nil {
+				q = &Revocation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if string(this.ServiceKey) != string(that.ServiceKey) {
+		return false
+	}
+	if string(this.AccountSecret) != string(that.AccountSecret) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RevokeAccounts) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RevokeAccounts)
 	if !ok {
 		return false
 	}
@@ -3386,6 +3492,27 @@ func (m *TransactionBody_UpdateRuns) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *TransactionBody_RevokeAccounts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransactionBody_RevokeAccounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RevokeAccounts != nil {
+		size, err := m.RevokeAccounts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -4431,6 +4558,65 @@ func (m *Audience) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RevokeAccounts) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RevokeAccounts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RevokeAccounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AccountSecret) > 0 {
+		i -= len(m.AccountSecret)
+		copy(dAtA[i:], m.AccountSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccountSecret)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.ServiceKey) > 0 {
+		i -= len(m.ServiceKey)
+		copy(dAtA[i:], m.ServiceKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceKey)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Revocations) > 0 {
+		for iNdEx := len(m.Revocations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Revocations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *JoinRelay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5333,6 +5519,18 @@ func (m *TransactionBody_UpdateRuns) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *TransactionBody_RevokeAccounts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RevokeAccounts != nil {
+		l = m.RevokeAccounts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Transfer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5713,6 +5911,30 @@ func (m *Audience) SizeVT() (n int) {
 	}
 	if m.CoveredPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoveredPercent))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RevokeAccounts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Revocations) > 0 {
+		for _, e := range m.Revocations {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.ServiceKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AccountSecret)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7426,6 +7648,47 @@ func (m *TransactionBody) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Action = &TransactionBody_UpdateRuns{UpdateRuns: v}
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokeAccounts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*TransactionBody_RevokeAccounts); ok {
+				if err := oneof.RevokeAccounts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RevokeAccounts{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &TransactionBody_RevokeAccounts{RevokeAccounts: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9872,6 +10135,159 @@ func (m *Audience) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RevokeAccounts) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RevokeAccounts: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RevokeAccounts: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = append(m.Revocations, &Revocation{})
+			if err := m.Revocations[len(m.Revocations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceKey = append(m.ServiceKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServiceKey == nil {
+				m.ServiceKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccountSecret = append(m.AccountSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.AccountSecret == nil {
+				m.AccountSecret = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,16 +11,19 @@ import (
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/revocation"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
 type sponsorCommands struct {
-	Register       sponsorRegisterCommand  `cmd:"" help:"Announce the service key and the addresses of the ticket issuers and sentinels."`
-	Run            sponsorRunCommand       `cmd:"" help:"Run a ticket issuer, a sentinel, or both."`
-	GenerateSecret sponsorSecretCommand    `cmd:"" help:"Write a new secret for subscriber tokens."`
-	Token          sponsorTokenCommand     `cmd:"" help:"Print a subscriber token, as the sponsor's login system would issue it."`
-	Statement      sponsorStatementCommand `cmd:"" help:"List what each stream paid in each epoch."`
-	List           sponsorListCommand      `cmd:"" help:"List the admitted sponsors."`
+	Register       sponsorRegisterCommand       `cmd:"" help:"Announce the service key and the addresses of the ticket issuers and sentinels."`
+	Run            sponsorRunCommand            `cmd:"" help:"Run a ticket issuer, a sentinel, or both."`
+	GenerateSecret sponsorSecretCommand         `cmd:"" help:"Write a new secret for subscriber tokens."`
+	Token          sponsorTokenCommand          `cmd:"" help:"Print a subscriber token, as the sponsor's login system would issue it."`
+	Revoke         sponsorRevokeCommand         `cmd:"" help:"End the subscriptions of subscriber accounts, and deny their tokens."`
+	ReplaceSecrets sponsorReplaceSecretsCommand `cmd:"" help:"Replace a leaked token secret together with the service key, which ends every ticket that it has admitted."`
+	Statement      sponsorStatementCommand      `cmd:"" help:"List what each stream paid in each epoch."`
+	List           sponsorListCommand           `cmd:"" help:"List the admitted sponsors."`
 }
 
 // sponsorSelector names a sponsor in a query, which needs no private key.
@@ -85,6 +88,13 @@ func (c *sponsorRegisterCommand) describeServices(ledger *client.Client, ctx con
 	registered, err := ledger.GetSponsorByKey(ctx, sponsorKey.Public())
 	if err != nil && !errors.Is(err, client.ErrNotFound) { // The transaction's rejection explains an unknown key.
 		return nil, err
+	}
+	if len(registered.GetServices().GetAccountSecret()) > 0 {
+		secret, err := revocation.NewSponsorSecret(sponsorKey, c.Service)
+		if err != nil {
+			return nil, err
+		}
+		services.AccountSecret = secret.EncryptAccountSecret(revocation.NewAccountSecret(sponsorKey))
 	}
 	services.Endorsement = registered.GetServices().GetEndorsement()
 	if _, err := ticket.VerifyEndorsement(services.Endorsement, sponsorKey.Public(), c.Service); err != nil {

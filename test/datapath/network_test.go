@@ -137,8 +137,8 @@ func (n *testNetwork) listen(address string) (listener net.Listener) {
 	return listener
 }
 
-// startIssuers registers the sponsor's service key with the given serial, and runs issuers with it. They keep their
-// addresses across restarts.
+// startIssuers registers the sponsor's service key with the given serial, unless that is 0, and runs issuers with it.
+// They keep their addresses across restarts.
 func (n *testNetwork) startIssuers(serial uint64) {
 	serviceKey := n.sponsor.ServiceKey
 	var listeners [issuerCount]net.Listener
@@ -146,7 +146,9 @@ func (n *testNetwork) startIssuers(serial uint64) {
 		listeners[index] = n.listen(n.issuers[index].address)
 		n.issuers[index].address = listeners[index].Addr().String()
 	}
-	n.registerServiceKey(serial)
+	if serial > 0 {
+		n.registerServiceKey(serial)
+	}
 	access := issuer.Access{TokenSecrets: [][]byte{tokenSecret}}
 	if n.nextTokenSecret != nil {
 		access.TokenSecrets[0] = n.nextTokenSecret

@@ -91,6 +91,7 @@ func (n *Node) followLedger(ctx context.Context, config Config) {
 	standing := standingLog{logger: config.Logger, getStatistics: n.Server.GetStatistics, getCase: n.Client.GetCase}
 	defer standing.queries.Wait()
 	for snapshot := range n.View.Follow(ctx) {
+		n.Server.SetRevocations(snapshot.Sponsors)
 		if changed, removed := snapshot.DiffRoutes(previous); previous == nil || len(changed)+len(removed) > 0 {
 			n.Server.SetRoutes(slices.Collect(maps.Values(snapshot.Routes)))
 		}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -71,7 +72,7 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 	if other := s.sponsorsByKey[serviceKey]; other != nil && other != owner {
 		return transaction.Reject(transaction.Conflict, "service_key %s belongs to sponsor %d", serviceKey, other.Id)
 	}
-	if err := validateServiceAddresses(services); err != nil {
+	if err := cmp.Or(validateServiceAddresses(services), s.checkAccountSecret(owner, services)); err != nil {
 		return err
 	}
 	if owner.Services.EqualVT(services) {

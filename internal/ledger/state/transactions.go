@@ -106,6 +106,8 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return nil, s.replaceAdminKey(signer, action.ReplaceAdminKey)
 	case *apiv1.TransactionBody_SetSponsorServices:
 		return nil, s.setSponsorServices(signer, action.SetSponsorServices)
+	case *apiv1.TransactionBody_RevokeAccounts:
+		return nil, s.revokeAccounts(signer, action.RevokeAccounts)
 	case *apiv1.TransactionBody_EscrowServiceKey:
 		return nil, s.escrowServiceKey(signer, action.EscrowServiceKey.GetCiphertext())
 	case *apiv1.TransactionBody_StoreReplacedSecrets:

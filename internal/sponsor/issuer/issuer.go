@@ -23,6 +23,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
+	"github.com/streamjury/streamjury/internal/protocol/revocation"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/sponsor/claims"
@@ -32,7 +33,7 @@ import (
 
 const (
 	// MaxTicketLifetime is the default and the largest Config.TicketLifetime.
-	MaxTicketLifetime = 24 * time.Hour
+	MaxTicketLifetime = revocation.KeyPeriod
 	// DefaultMaxTicketsPerSubject bounds one account's subscriptions that count on one stream.
 	DefaultMaxTicketsPerSubject = 64
 	// DefaultMaxTickets bounds the subscriptions that the counter holds, which take about 500 bytes each.

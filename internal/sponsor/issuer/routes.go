@@ -20,6 +20,7 @@ type routeTable struct {
 	*view.Snapshot
 	streamsByName map[string]protocol.StreamID
 	publisherKeys map[identity.PublicKey]bool
+	revocations   revocationState
 }
 
 func hasSponsor(snapshot *view.Snapshot) bool { return snapshot.GetOwnSponsor() != nil }
@@ -37,6 +38,7 @@ func (i *Issuer) getRoutes() *routeTable {
 	defer i.routesMutex.Unlock()
 	previous := i.routes.Load()
 	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, publisherKeys: previous.publisherKeys}
+	routes.revocations = previous.revocations.update(routes.GetOwnSponsor(), i.config.ServiceKey)
 	if changed, removed := routes.DiffRoutes(previous.Snapshot); len(changed)+len(removed) > 0 {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
 		for _, stream := range removed {

@@ -70,6 +70,7 @@ func (i *Issuer) IssueTickets(ctx context.Context, request *apiv1.IssueTicketsRe
 		result, outcome := &apiv1.TicketResult{Grant: grant}, "issued"
 		if refusal, isRefused := errors.AsType[*connect.Error](err); isRefused {
 			result.ErrorCode, result.ErrorMessage, outcome = uint32(refusal.Code()), refusal.Message(), "refused"
+			result.IsRevoked = errors.Is(err, errRevoked)
 		} else if grant.GetTicket().GetBestEffort() {
 			outcome = "best_effort"
 		}
@@ -86,6 +87,9 @@ func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, reque
 		return nil, err
 	}
 	routes, now := i.getRoutes(), i.getTime()
+	if err := routes.revocations.checkAccount(claims.Subject, now); err != nil {
+		return nil, err
+	}
 	if grant, err := i.checkClosure(ctx, routes, request, claims, now); err != nil {
 		return grant, err
 	}
@@ -144,6 +148,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	leaseDuration := min(accessDuration, drawLeaseDuration(i.epochLength))
 	terms := ticket.NewTerms(placement.Slot, subscriber, placement.Holder, now.Add(leaseDuration))
 	terms.LongExpiry, terms.IsBestEffort = now.Add(accessDuration), placement.IsBestEffort
+	terms.RevocationTag = i.getRoutes().revocations.computeTag(claims.Subject, subscriber, now)
 	grant := &apiv1.Grant{
 		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, TimeMs: int64(now), RenewAtMs: int64(now.Add(leaseDuration * 3 / 4)),
 		PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, accessDuration), RenewalPass: i.hasher.newRenewalPass(terms.LongExpiry),

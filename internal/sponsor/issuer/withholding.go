@@ -29,6 +29,9 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
+	if i.getRoutes().revocations.list.IsTicketRevoked(subscriber, receipt.GetTicket().GetRevocationTag(), 0, i.getTime()) {
+		return nil, connect.NewError(connect.CodePermissionDenied, errRevoked)
+	}
 	if request.GetHopCount() == 0 { // The receipt must not overtake the sighting of its ticket.
 		waitContext, cancel := context.WithTimeout(ctx, 2*resendInterval)
 		defer cancel()

@@ -33,8 +33,8 @@ type grantExchange struct {
 	hasFailed map[string]bool
 }
 
-// requestFromAny returns the first grant. ErrUnknownStream ends it at once, because the ledger has confirmed that, and so
-// does an overloaded issuer, because the others have the same storm.
+// requestFromAny returns the first grant. ErrUnknownStream and ErrRevoked end it at once, because they come from the ledger,
+// and so does an overloaded issuer, because the others have the same storm.
 func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (*validGrant, error) {
 	var denials, failures []error
 	for _, address := range addresses {
@@ -43,7 +43,7 @@ func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (
 		}
 		next, err := e.callIssuer(ctx, address, e.request)
 		switch e.hasFailed[address] = err != nil; {
-		case err == nil || errors.Is(err, ErrUnknownStream) || overload.FindRefusal(err) != nil:
+		case err == nil || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrRevoked) || overload.FindRefusal(err) != nil:
 			return next, err
 		case errors.Is(err, ErrDenied): // This issuer may lack a new token secret.
 			denials = append(denials, err)
@@ -69,6 +69,9 @@ func (e grantExchange) callIssuer(ctx context.Context, address string, request *
 	issuer := e.held.issuer
 	issuer.Address = address
 	result, err := e.pool.requestTicket(ctx, issuer, request)
+	if result.GetIsRevoked() {
+		return nil, ErrRevoked
+	}
 	if err == nil && result.GetErrorCode() != 0 {
 		err = connect.NewWireError(connect.Code(result.GetErrorCode()), errors.New(result.GetErrorMessage()))
 	}

@@ -20,6 +20,8 @@ import (
 var (
 	// ErrDenied reports that the issuer refused the token.
 	ErrDenied = errors.New("access denied")
+	// ErrRevoked is an ErrDenied after which relays close the tickets too.
+	ErrRevoked = fmt.Errorf("%w: the sponsor has revoked the account", ErrDenied)
 	// ErrUnknownStream reports that the sponsor has no open stream of that name.
 	ErrUnknownStream = errors.New("unknown stream")
 )

@@ -77,11 +77,12 @@ type access struct {
 	expiry                    time.Time
 	isBestEffort              bool
 	batchLimit, relayID       uint32
+	revocationTag             uint64
 }
 
 func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
 	granted := access{serviceKey: r.serviceKey, isBestEffort: shown.GetBestEffort(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
-	granted.batchLimit, granted.relayID = shown.GetBatchLimit(), shown.GetRelayId()
+	granted.batchLimit, granted.relayID, granted.revocationTag = shown.GetBatchLimit(), shown.GetRelayId(), shown.GetRevocationTag()
 	var err error
 	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && r.previousServiceKey != (identity.PublicKey{}) {
 		previous := r.tickets

@@ -33,6 +33,7 @@ var errShuttingDown = newRefusal(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN, "rela
 
 // Server is a running forwarder. Its methods are safe for concurrent use.
 type Server struct {
+	revocations revocationTable
 	config      Config
 	nodeKey     identity.PublicKey
 	peerDialer  peerDialer

@@ -21,6 +21,8 @@ type subscriber struct {
 	// access changes only on the shard with stream.mutex held.
 	access    access
 	firstMode *apiv1.SetMode
+	// revocationVersion is that of the last list against which access was tested.
+	revocationVersion uint64
 	// isRedundant is Subscribe.redundant, or the last Ping.redundant.
 	isRedundant bool
 	// countedBytes is stream.batchBytes at the last countDemandLocked.
@@ -56,12 +58,19 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	if err := ticket.VerifyProof(request.GetProof(), granted.subscriberKey, s.config.Network, s.nodeKey, client.Binding); err != nil {
 		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
 	}
+	revocationVersion, err := st.checkRevocation(granted, 0, now)
+	if err != nil {
+		return nil, err
+	}
 	c.recordAuthorization()
 	if request.GetMode().GetStart() == apiv1.Start_START_NEW && st.readView(maxSequence, maxSequence).isClosed {
 		return nil, st.newClosedRefusal()
 	}
 	c.shard = st.pickShard()
-	return &subscriber{feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode(), isRedundant: request.GetRedundant()}, nil
+	return &subscriber{
+		feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode(), isRedundant: request.GetRedundant(),
+		revocationVersion: revocationVersion,
+	}, nil
 }
 
 func (sub *subscriber) start() error {
@@ -140,12 +149,13 @@ func (sub *subscriber) stop() {
 	}
 }
 
-func (sub *subscriber) checkTimeouts(now time.Time) error {
+func (sub *subscriber) checkTimeouts(now time.Time) (err error) {
 	sub.recordDemand()
 	if sub.socket.IsBlocked() {
 		sub.stream.recordBacklog(now)
 	}
-	return cmp.Or(sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now))
+	sub.revocationVersion, err = sub.stream.checkRevocation(sub.access, sub.revocationVersion, now)
+	return cmp.Or(err, sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now))
 }
 
 func (sub *subscriber) handleFrames(frames []wire.Frame) error {
@@ -230,6 +240,11 @@ func (sub *subscriber) renewTicket(renewal *apiv1.Renew) error {
 	}
 	if granted.subscriberKey != sub.access.subscriberKey {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "renewed ticket is for key %s, expected %s", granted.subscriberKey, sub.access.subscriberKey)
+	}
+	if granted.revocationTag != sub.access.revocationTag {
+		if sub.revocationVersion, err = st.checkRevocation(granted, 0, s.config.Now()); err != nil {
+			return err
+		}
 	}
 	wasLimited := sub.access.batchLimit > 0
 	sub.batchLimit = st.openBatchLimit(granted)

@@ -5,7 +5,7 @@ import type { Header } from "../wire/header.js";
 import { getTime, Timer } from "./clock.js";
 import { convertToError } from "./errors.js";
 import type { Grant } from "./grant.js";
-import { ClosedStreamError, type IssuerSession } from "./issuer.js";
+import { ClosedStreamError, type IssuerSession, RevokedError } from "./issuer.js";
 import { TicketSeries } from "./ticket_series.js";
 
 /** The first delay between two ticket requests. It doubles while they change nothing. */
@@ -130,7 +130,7 @@ export class GrantKeeper {
     if (!(error instanceof AccessError)) return;
     const endsAtExpiry = error.reason === "denied" || error.reason === "untrusted";
     const refusedAt = error.reason === "denied" ? startedAt : this.answeredAt;
-    if (!this.current || error.reason === "unknown-stream" || (endsAtExpiry && refusedAt > this.current.grant.expiresAt)) {
+    if (!this.current || error instanceof RevokedError || error.reason === "unknown-stream" || (endsAtExpiry && refusedAt > this.current.grant.expiresAt)) {
       this.listener.handleRefusal(error);
     }
   }

@@ -53,6 +53,13 @@ export class ClosedStreamError extends Error {
   }
 }
 
+/** A denial after which relays close the tickets too. */
+export class RevokedError extends AccessError {
+  constructor(message: string) {
+    super("denied", message);
+  }
+}
+
 function hasReason(failure: Error, reason: AccessError["reason"]): boolean {
   return failure instanceof AccessError && failure.reason === reason;
 }
@@ -163,7 +170,7 @@ export class IssuerSession {
       const answer = await this.callIssuer(issuer, request, signal);
       if (!(answer instanceof Error)) return answer;
       failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
-      if (answer instanceof BusyError || isClosure(answer)) throw answer;
+      if (answer instanceof BusyError || answer instanceof RevokedError || isClosure(answer)) throw answer;
       if (listFailures("denied").length > maxComparedIssuers) break;
     }
     const untrusted = listFailures("untrusted");
@@ -191,7 +198,8 @@ export class IssuerSession {
     const sendBatch = async (requests: IssueTicketRequest[]) =>
       (await this.pool.sendRequest(group, issuer.url, () => issuer.client.issueTickets({ wireVersion, requests }, { headers }))).results;
     try {
-      const { grant, errorCode, errorMessage } = await this.pool.getBatcher(group, issuer.url).requestTicket(create(IssueTicketRequestSchema, request), signal, sendBatch);
+      const { grant, errorCode, errorMessage, isRevoked } = await this.pool.getBatcher(group, issuer.url).requestTicket(create(IssueTicketRequestSchema, request), signal, sendBatch);
+      if (isRevoked) return new RevokedError(errorMessage);
       if (errorCode !== 0) return await this.attachFinalGrant(issuer, grant, this.classifyFailure(issuer, new ConnectError(errorMessage, errorCode)));
       if (!grant) throw new Error("the response has no grant");
       return await this.verifyGrant(issuer, grant);

@@ -1,8 +1,6 @@
 # Tickets outlive a replaced token secret
 
-Status: open
-
-Known issue (Ledger and access): Tickets outlive a replaced token secret, unless the service key is replaced too.
+Status: fixed
 
 **Found by** a review of the design.
 
@@ -32,6 +30,7 @@ It was undone for three reasons:
 
 Ending only the reserve tickets would need no hidden mark, since auditors use none. It was not built: the first and the third reason remain, and a short ticket still lasts up to three epochs.
 
-An issuer cannot replace the service key, which changes both the tickets' signer and the payload keys, because that takes the sponsor key. docs/sponsor.md therefore says to replace both.
+**Fix.** An issuer cannot replace the service key, which changes both the tickets' signer and the payload keys, because that takes the sponsor key. `sponsor replace-secrets` therefore
+replaces both in one command. A new secret alone still ends no ticket, for the first reason above; `sponsor revoke` ends those of a known account.
 
-**Tests.** In test/datapath, `TestTicketEndsWithItsTokenSecret` is an expected failure. `TestCustomerSurvivesAnIssuerOutageAfterTheTokenSecretIsReplaced` shows what a fix would give up.
+**Tests.** In test/datapath, `TestTicketEndsWithItsTokenSecret` runs the command. `TestCustomerSurvivesAnIssuerOutageAfterTheTokenSecretIsReplaced` shows what ending the tickets with the secret alone would give up.
