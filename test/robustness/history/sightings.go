@@ -24,15 +24,20 @@ func (h *History) usesSightingsAt(timeMs int64) bool {
 	})
 }
 
+func (h *History) getSlotsPerEpoch() int64 { return int64(h.Epoch / h.getPresenceInterval()) }
+
+// findSlot returns the slot that contains timeMs. Slot 0 starts at the launch.
+func (h *History) findSlot(timeMs int64) int64 {
+	return int64(math.Floor(float64((timeMs-h.Final.Status.GetLaunchTimeMs()+1)*h.getSlotsPerEpoch()-1) / float64(h.Epoch.Milliseconds())))
+}
+
 func (h *History) getSlotStartMs(timeMs int64) int64 {
-	epochMs, slotCount, launchTimeMs := h.Epoch.Milliseconds(), int64(h.Epoch/h.getPresenceInterval()), h.Final.Status.GetLaunchTimeMs()
-	return launchTimeMs + ((timeMs-launchTimeMs+1)*slotCount-1)/epochMs*epochMs/slotCount
+	return h.Final.Status.GetLaunchTimeMs() + h.findSlot(timeMs)*h.Epoch.Milliseconds()/h.getSlotsPerEpoch()
 }
 
 type relaySlot struct {
 	relayID uint32
-	// slot is 0 at the launch.
-	slot int64
+	slot    int64
 }
 
 // sightingTally recomputes from the export which slots the members' reports cover. No relay of a run withdraws, so each
@@ -43,11 +48,8 @@ type sightingTally struct {
 	isCovered   map[relaySlot]bool
 }
 
-func (t *sightingTally) getSlotsPerEpoch() int64 { return int64(t.h.Epoch / t.h.getPresenceInterval()) }
-
 func (t *sightingTally) addReport(record Record) {
-	sinceLaunchMs := record.Sightings.GetTimeMs() - t.h.Final.Status.GetLaunchTimeMs()
-	slot := int64(math.Round(float64(sinceLaunchMs*t.getSlotsPerEpoch()) / float64(t.h.Epoch.Milliseconds()))) // Nodes name a slot's start.
+	slot := t.h.findSlot(record.Sightings.GetTimeMs())
 	for bit := range 8 * len(record.Sightings.GetBitmap()) {
 		if record.Sightings.Bitmap[bit/8]>>(bit%8)&1 == 0 {
 			continue
@@ -66,12 +68,12 @@ func (t *sightingTally) addReport(record Record) {
 // countCoveredMs returns the relay's covered time from the start of firstEpoch to the end of lastEpoch.
 func (t *sightingTally) countCoveredMs(relayID uint32, firstEpoch, lastEpoch uint64) int64 {
 	var slotCount int64
-	for slot := int64(firstEpoch-1) * t.getSlotsPerEpoch(); slot < int64(lastEpoch)*t.getSlotsPerEpoch(); slot++ {
+	for slot := int64(firstEpoch-1) * t.h.getSlotsPerEpoch(); slot < int64(lastEpoch)*t.h.getSlotsPerEpoch(); slot++ {
 		if t.isCovered[relaySlot{relayID, slot}] {
 			slotCount++
 		}
 	}
-	return slotCount * t.h.Epoch.Milliseconds() / t.getSlotsPerEpoch()
+	return slotCount * t.h.Epoch.Milliseconds() / t.h.getSlotsPerEpoch()
 }
 
 // checkSightings requires, at each settlement under rules 4, that a stream has paid a relay for no more time than two members'
