@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,4 +94,21 @@ func TestReturningRelayIsPresentWhileItsWatchWaitsForASilentNode(t *testing.T) {
 	t.Cleanup(tasks.Wait)
 	tasks.Go(func() { _ = returning.Run(t.Context()) })
 	cluster.WaitUntil("the relay is present again", func() bool { return !isAbsent() })
+}
+
+func TestAvailabilityIsCheckedAgainWhileKeepalivesFail(t *testing.T) {
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	relay := cluster.AddRelay("127.0.0.1:1", 1_000_000)
+	var checkCount atomic.Int64
+	running := New(Config{
+		Client: cluster.NewClient(relay.NodeKey), Filter: NewRelayFilter(relay.NodeKey.Public()), Logger: slog.New(slog.DiscardHandler),
+		IsAvailable: func() bool { return checkCount.Add(1) > 0 },
+	})
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() { _ = running.Run(t.Context()) })
+	cluster.WaitUntil("the relay sends keepalives", func() bool { return checkCount.Load() > 0 })
+	cluster.StopNode(1)
+	expectedCount := checkCount.Load() + 2
+	cluster.WaitUntil("the view checks again without the ledger", func() bool { return checkCount.Load() >= expectedCount })
 }

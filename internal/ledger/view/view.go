@@ -198,6 +198,14 @@ func (v *View) IsConnected() bool {
 	return contactedAt != nil && time.Since(*contactedAt) < 2*rpc.GetHeartbeatInterval(v.GetSnapshot().Parameters)
 }
 
+// sendKeepAlive ends its retries after two intervals. Nodes count each one even when they return an error, so a relay
+// that has become unavailable must not go on.
+func (v *View) sendKeepAlive(ctx context.Context, interval time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*interval)
+	defer cancel()
+	return v.config.Client.KeepAlive(ctx)
+}
+
 func (v *View) sendKeepAlives(ctx context.Context) {
 	joined, err := v.WaitUntil(ctx, func(snapshot *Snapshot) bool { return snapshot.Relay != nil })
 	if err != nil {
@@ -210,7 +218,7 @@ func (v *View) sendKeepAlives(ctx context.Context) {
 		if snapshot := v.GetSnapshot(); v.proveLag(ctx, genesis.GetPresenceGrace(joined.Parameters)) {
 			updated = snapshot.superseded
 		} else if v.config.IsAvailable == nil || v.config.IsAvailable() {
-			if err := v.config.Client.KeepAlive(ctx); errors.Is(err, client.ErrInvalidRequest) {
+			if err := v.sendKeepAlive(ctx, genesis.GetPresenceInterval(joined.Parameters)); errors.Is(err, client.ErrInvalidRequest) {
 				v.config.Logger.Error("the ledger refused a keepalive; the relay is unpaid while absent", "error", err)
 			}
 		}
