@@ -137,21 +137,28 @@ func (c *relayLeaveCommand) Run(s *session) error {
 
 type relayWithdrawCommand struct{ relaySelector }
 
-// Run waits if the stake becomes withdrawable in the next epoch.
-func (c *relayWithdrawCommand) Run(s *session) error {
-	selected, err := c.findRelay(s)
-	if err != nil {
-		return err
-	}
-	network, err := s.getNetwork()
-	if err != nil {
-		return err
-	}
-	if status := network.Status; selected.WithdrawableEpoch == status.Epoch+1 {
-		fmt.Fprintf(s.streams.Error, "waiting for withdrawable_epoch %d\n", selected.WithdrawableEpoch)
-		if _, err := s.waitForSettlement(status.Epoch); err != nil {
+// waitForLastEpoch returns at once unless the relay's unbonding ends with the current epoch. An outage of the ledger can add epochs.
+func (c *relayWithdrawCommand) waitForLastEpoch(s *session) error {
+	for {
+		network, err := s.getNetwork()
+		if err != nil {
 			return err
 		}
+		selected, err := c.findRelay(s)
+		if err != nil || selected.WithdrawableEpoch != network.Status.Epoch+1 {
+			return err
+		}
+		fmt.Fprintf(s.streams.Error, "waiting for withdrawable_epoch %d\n", selected.WithdrawableEpoch)
+		if _, err := s.waitForSettlement(network.Status.Epoch); err != nil {
+			return err
+		}
+	}
+}
+
+// Run waits if the stake becomes withdrawable in the next epoch.
+func (c *relayWithdrawCommand) Run(s *session) error {
+	if err := c.waitForLastEpoch(s); err != nil {
+		return err
 	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action { return &apiv1.WithdrawStake{RelayId: current.Id} })
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
@@ -19,7 +18,12 @@ func TestWithdrawalWaitsForTheLastEpochOfUnbonding(t *testing.T) {
 	f.Launch()
 	f.WaitForEpoch(1)
 	withdrawableEpoch := f.queryObject("relay", "leave", "--owner-key", ownerKeyPath)["withdrawable_epoch"].(float64)
-	f.WaitForEpoch(protocol.Epoch(withdrawableEpoch - 1))
+	f.WaitUntil("the last epoch of the unbonding has begun", func() bool { // A late round postpones it.
+		epoch := f.GetStatus().Epoch
+		record, err := f.Client.GetRelay(f.NewContext(), 1)
+		require.NoError(t, err)
+		return epoch+1 >= record.WithdrawableEpoch
+	})
 	require.Equal(t, "withdrawn", f.queryObject("relay", "withdraw", "--owner-key", ownerKeyPath)["status"])
 	require.GreaterOrEqual(t, f.GetStatus().Epoch, uint64(withdrawableEpoch))
 }

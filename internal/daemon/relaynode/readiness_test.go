@@ -136,8 +136,9 @@ func TestWithdrawnRelayIsNotReady(t *testing.T) {
 	n.Launch()
 	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.LeaveRelay{RelayId: uint32(daemon.ID)}))
 	n.WaitUntil("the stake is withdrawable", func() bool {
+		epoch := n.GetStatus().Epoch // An outage can postpone the withdrawal until its epoch has begun, so this read comes first.
 		record := n.queryRelay(daemon)
-		return record.NoticeEndsAtMs == 0 && n.GetStatus().Epoch >= record.WithdrawableEpoch
+		return record.NoticeEndsAtMs == 0 && epoch >= record.WithdrawableEpoch
 	})
 	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.WithdrawStake{RelayId: uint32(daemon.ID)}))
 	n.waitForCheck(daemon, "withdrawn")

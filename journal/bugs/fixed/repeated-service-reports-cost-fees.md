@@ -20,4 +20,4 @@ that all streams share, takes an honest relay's pay. So can waiting for the next
 
 **Fixed** by merging periods after all, at the [resolution of all evidence](../../paid-time.md): the publisher widens each period to whole slots. Streams on one relay then share
 their records, and a relay has at most one for two slots. That pays a relay for under a slot at each end of its downtime, half of what a sighting does.
-`TestReconnectionsInAnOutageFitTheFreeFeeUnits` runs the workload above against the free units of a single stream.
+`TestReconnectionsInAnOutageFitTheFreeFeeUnits` runs the workload above against the free units of a single stream. The former script, on real processes, then showed no fee in one run.
