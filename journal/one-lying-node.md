@@ -10,32 +10,62 @@ rules can censor, stall or fork; that must be detectable, and must move no money
 
 ## Rules
 
-1. **A node applies only what it has checked itself:** each transaction's signature, each reveal, each key generation step. A lineage never
-   comes from the log. This holds under all rules versions, because no honest node of any release proposes such an entry.
-2. **A proposer signs its batch.** The leader appends a forwarded batch only if its sender signed it. So an invalid entry names its signer,
-   or else the leader, and nobody can frame another member. The signature is a last command that earlier releases ignore.
-3. **A member's word is an `Attestation`:** its node key's signature of a kind, the network, the lineage and a body. The machine checks it in one function.
-4. **Time (rules 4).** Each report between members attests a *time limit*: the greatest of the member's clock plus the allowed lead, its previous limit
-   plus the elapsed monotonic time, and the ledger's time. A seal carries the limits of a majority of the key holders, none below its time.
-   A limit stays true for ever, so a replay gains nothing, and the ledger's time feeds back no lead, so nobody can ratchet it.
-5. **Relays are the second source of time.** A keepalive carries the relay's clock. A member attests a step of over two minutes only after it has served
-   for one report timeout, and not while the stake-weighted median of the relays that it hears contradicts the step. `--trust-clock` overrides that.
-6. **A history mark needs signatures.** Each member attests each sealed checkpoint, and the members exchange those attestations. A response carries the newest mark
-   that a majority has attested, and a client adopts it only with the signatures of two members that it knows.
-7. **A daemon believes what two members say.** A view watches two members, and takes a route, sponsor, relay, case or member list, or its removal, only when both
-   show the same. A difference that lasts replaces the watched members. A client adopts a new member list only after a second known member has confirmed it.
-8. **A witness** (`verify --follow`) replays the history as it grows, and polls every member's attested checkpoint. Two signed checkpoints of one round and lineage that differ
-   prove a fork, and go into a file that `verify` checks offline.
+1. **A node applies only what it has checked itself:** each transaction's signature, each reveal, each key generation step. A lineage never comes from the log.
+   This holds under every rules version, because no honest node of any release proposes such an entry. In a rolling upgrade only an attack makes old and new nodes differ, and the minority then exits.
+2. **A proposer signs its batch,** and the leader appends a forwarded batch only if its sender signed it. A forged entry thus names its signer, or else the leader. The signature is a last command that earlier releases ignore.
+3. **A member's word is an `Attestation`:** its node key's signature of a kind, the network, the lineage and a body. Seal windows, sightings and checkpoints use it.
+4. **A seal needs a majority's windows** (rules 4). Each member signs, for the next round only, the times that it might choose as the leader.
+5. **Relays are the second source of time** for a step of over two minutes.
+6. **A client believes what two members say:** results of transactions, members, routes, keys, run logs and final errors. A view watches two members, and publishes a state that both have shown.
+   A node refuses a client only if it lacks the history marks of two members. Members that were added under rules 4 are learned from any one, by their approvals.
+7. **Members sign each checkpoint,** and compare. `verify --follow` replays the history and saves two different checkpoints of one round as a proof.
 
-## Options for rule 7
+The [threat model](../docs/threat-model.md#a-lying-ledger-node) lists what remains.
+
+## Options
+
+**Naming the proposer.**
+
+| Option | Why not |
+|---|---|
+| The leader stamps the authenticated sender | A lying leader frames a follower, and the honest nodes all repeat the accusation |
+| The leader checks forwarded entries before it appends them | A reveal needs the state, and a refused batch is retried for ever |
+| Each entry in a signed envelope | A signature for each transaction, and an unsigned entry is still anonymous |
+
+**Replaying a stored log.** The prototype ignored every reveal that did not verify. A release that computes other records would then have ignored the *valid* reveals, on all nodes alike, and they
+would have agreed on a rewritten history; until then such a reveal had stopped them. So an entry that the node itself recorded in an earlier run is applied unchecked, and must give a history that the reveal signs.
+That also keeps a restart at a few pairings instead of one for each round. Putting the root into the reveal was rejected: old logs lack it, and a reveal from before a restore would stop every node.
+A live node that has diverged now exits on a majority's heads alone. Peers of the first release report none, which the upgrade test noticed; an ignored reveal counts as their contradiction.
+
+**Views.**
 
 | Option | For | Against |
 |---|---|---|
-| A Merkle root of routes and cases in the threshold-signed checkpoint | One reachable node suffices; holds against any minority | Each route change and jury seat arrives up to a round late; 0.5 kB a route; omissions need an index for each filter; nodes must serve the past state of the last checkpoint; clients need the beacon's key chain; route encodings become consensus-critical |
-| One signed digest for each filter | Omissions show; one path for each update | The same delay; a busy sponsor's view rarely equals the state at a seal |
-| Two watches (chosen) | No delay beyond the slower node, no new format, any rules version; a withheld change shows as a difference | Twice the watch traffic; a daemon must reach two members, as it must to be paid; two colluding liars defeat it |
+| A Merkle root of routes and cases in the threshold-signed checkpoint | One reachable node suffices; holds against any minority | Each route change and jury seat arrives up to a round late; omissions need an index for each filter; nodes must serve the past state of the last checkpoint; clients need the beacon's key chain; route encodings become consensus-critical; covers no acknowledgement |
+| One signed digest for each filter | Omissions show | The same delay; a busy sponsor's view rarely equals the state at a seal |
+| Agreement record by record | No starvation under constant change | A view is then no state of the ledger. Comparing each state with the other member's last eight does as much |
+| Two watches (chosen) | No delay beyond the slower node, no new format, any rules version; a withheld change shows as a difference | Twice the watches and their traffic; a daemon must reach two members, as it must to be paid; **two colluding liars defeat it** |
 
-**It deletes** the deferred verification of reveals, and the client's fallbacks for nodes without marks or calls.
+None of the rejected ones was built. The second member could send hashes instead of records; that is untried.
 
-**What remains,** for the threat model: a leader, and any member can claim to be one, can censor, delay, date seals early by up to the lead, fork, and so choose
-between two values of a round. Single queries and acknowledgements are one node's word unless the caller asks for an inclusion proof. A member can restart key generation until it is removed.
+## Wrong guesses
+
+- **That time needed only an upper bound.** The design had members attest "my clock has reached T". An independent review showed that 600 backdated seals then hide an outage, in which juries expire and relays go unpaid.
+- **That history marks needed signatures.** Two marks from two authenticated connections do the same, with no key to follow.
+- **That two known members are always reachable.** The administrator's own guide replaces one founder of three and loses another, and its commands then failed. Hence the approvals in `Network.member_additions`.
+- **That equal states give equal records.** `Sponsor.issuer_heartbeats_ms` changes without waking a watch, so two members' copies differed for good, and a robustness run found closed streams that never ended.
+  The view drops that field, and the simulation now checks that every other change of a relay, route or case is reported.
+- **That a median makes a status safe.** With a previous value of 0, it took a liar's earlier launch time, and a liar could freeze the epoch or hide an outage. Those fields now count as records.
+- **That any relay's dissent should stop a step.** One relay could then stop the ledger after an outage. Without a limit it needs over 15% of the stake.
+- **That a salvage should refuse a log that ends with an invalid reveal.** That gave the liar a veto over the recovery from it.
+
+## Throughput
+
+The target was twice etcd's writes with every node checking. **It is missed.** `bench-peers --only ledger --ledger-duration 5s`, idle, alternating:
+
+THROUGHPUT
+
+**Roofline.** A batched check costs about 25 µs, so five nodes spend 125 µs on a write before anything else. Twice etcd's rate on the same ten cores leaves about 155 µs at full use, and the rest of a write takes about 95.
+The benchmark's batches of 64 have about 37 different signers, so one signature for each signer and batch saves only 42% of the checks (computed).
+One signature for a client's batch needs either an aggregate signature, for which no well-kept library exists, or a session key to which each account delegates. The latter adds about 300 bytes to a transfer of 140, for ever,
+and would reach about 1.5 times etcd (guessed). Full scale needs 13 transactions a second, so neither was built.

@@ -28,10 +28,17 @@ func ReadCheckpoint(export io.Reader) (*Checkpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
-	stated := header.Checkpoint
+	checkpoint, err := convertCheckpoint(header.Checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidHeader, err)
+	}
+	return checkpoint, nil
+}
+
+func convertCheckpoint(stated *apiv1.LedgerCheckpoint) (*Checkpoint, error) {
 	rootHash, err := protocol.NewHash(stated.RootHash)
 	if err != nil {
-		return nil, fmt.Errorf("%w: root_hash: %w", ErrInvalidHeader, err)
+		return nil, fmt.Errorf("root_hash: %w", err)
 	}
 	return &Checkpoint{Round: stated.Round, Time: protocol.Timestamp(stated.TimeMs).Time(), RecordCount: stated.RecordCount, RootHash: rootHash}, nil
 }

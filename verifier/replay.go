@@ -32,13 +32,12 @@ type feeOmission struct {
 	feeCount    int
 }
 
-func newReplay(ledger *machine.Machine, lastCheckpoint *apiv1.LedgerCheckpoint, options Options) *replay {
+func newReplay(ledger *machine.Machine, options Options) *replay {
 	return &replay{
-		ledger:         ledger,
-		lastCheckpoint: lastCheckpoint,
-		options:        options,
-		keyChain:       keyChain{trustedMemberSets: [][]*apiv1.LedgerMember{ledger.GetState().GetLedgerMembers()}},
-		signatures:     newSignatureChecker(ledger.GetScheme(), options.Concurrency),
+		ledger:     ledger,
+		options:    options,
+		keyChain:   keyChain{trustedMemberSets: [][]*apiv1.LedgerMember{ledger.GetState().GetLedgerMembers()}},
+		signatures: newSignatureChecker(ledger.GetScheme(), options.Concurrency),
 	}
 }
 

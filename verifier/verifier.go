@@ -146,8 +146,10 @@ func newRecordError(index uint64, err error) *RecordError {
 // Verify reads export to its end. Memory use depends on the size of the ledger's state, not on the length of its
 // history. The error is a *RecordError, wraps one of this package's Err values, or is the error of ctx.
 func Verify(ctx context.Context, export io.Reader, options Options) (*Report, error) {
-	options.Concurrency = cmp.Or(max(options.Concurrency, 0), runtime.GOMAXPROCS(0))
-	reader := bufio.NewReaderSize(export, readBufferSize)
+	return NewFollower(options).VerifyPart(ctx, export)
+}
+
+func readHeader(reader io.Reader) (*apiv1.ExportHeader, error) {
 	header, err := history.ReadExportHeader(reader)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidHeader, err)
@@ -155,26 +157,35 @@ func Verify(ctx context.Context, export io.Reader, options Options) (*Report, er
 	if header.Checkpoint.RecordCount == 0 {
 		return nil, fmt.Errorf("%w: checkpoint record_count is 0", ErrInvalidHeader)
 	}
-	ledger, err := loadStart(header, reader, options.From)
+	return header, nil
+}
+
+func startReplay(header *apiv1.ExportHeader, export io.Reader, options Options) (*replay, error) {
+	options.Concurrency = cmp.Or(max(options.Concurrency, 0), runtime.GOMAXPROCS(0))
+	ledger, err := loadStart(header, export, options.From)
 	if err != nil {
 		return nil, err
 	}
-	network := ledger.GetState().GetNetworkID()
-	if options.GenesisHash != (Hash{}) && options.GenesisHash != network {
+	if network := ledger.GetState().GetNetworkID(); options.GenesisHash != (Hash{}) && options.GenesisHash != network {
 		return nil, fmt.Errorf("%w: its genesis hash is %v, expected %v", ErrWrongNetwork, network, options.GenesisHash)
 	}
+	started := newReplay(ledger, options)
+	if header.FirstRecordIndex > 0 {
+		started.startAtSignedState()
+	}
+	return started, nil
+}
 
+// verifyRecords continues the replay with the frames in reader, which must end at checkpoint.
+func (r *replay) verifyRecords(ctx context.Context, reader *bufio.Reader, checkpoint *apiv1.LedgerCheckpoint) (*Report, error) {
 	readContext, stopReading := context.WithCancel(ctx)
 	defer stopReading()
-	batches := make(chan *recordBatch, 2*options.Concurrency)
-	go readBatches(readContext, reader, network, header.FirstRecordIndex, header.Checkpoint.RecordCount, batches)
-	replay := newReplay(ledger, header.Checkpoint, options)
-	if header.FirstRecordIndex > 0 {
-		replay.startAtSignedState()
-	}
-	recordError := replay.run(ctx, batches)
+	batches := make(chan *recordBatch, 2*r.options.Concurrency)
+	go readBatches(readContext, reader, r.ledger.GetState().GetNetworkID(), r.ledger.GetRecordCount(), checkpoint.RecordCount, batches)
+	r.lastCheckpoint = checkpoint
+	recordError := r.run(ctx, batches)
 	stopReading()
-	for range batches { // The caller owns export again only when the reader has returned.
+	for range batches { // The caller owns the reader again only when readBatches has returned.
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -182,11 +193,11 @@ func Verify(ctx context.Context, export io.Reader, options Options) (*Report, er
 	if recordError != nil {
 		return nil, recordError
 	}
-	if err := replay.checkContinuity(); err != nil {
+	if err := r.checkContinuity(); err != nil {
 		return nil, err
 	}
-	if options.OnFinalState != nil {
-		options.OnFinalState(ledger.GetState())
+	if r.options.OnFinalState != nil {
+		r.options.OnFinalState(r.ledger.GetState())
 	}
-	return replay.buildReport(), nil
+	return r.buildReport(), nil
 }

@@ -934,6 +934,84 @@ func (x *LedgerCheckpoint) GetPaymentsRoot() []byte {
 	return nil
 }
 
+// Equivocation shows that members have computed different checkpoints of one round.
+type Equivocation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NetworkId []byte                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	LineageId uint64                 `protobuf:"fixed64,2,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	Round     uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Members   []*LedgerMember        `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// Encoded LedgerCheckpoints, not all equal.
+	Attestations  []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Equivocation) Reset() {
+	*x = Equivocation{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Equivocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Equivocation) ProtoMessage() {}
+
+func (x *Equivocation) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Equivocation.ProtoReflect.Descriptor instead.
+func (*Equivocation) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Equivocation) GetNetworkId() []byte {
+	if x != nil {
+		return x.NetworkId
+	}
+	return nil
+}
+
+func (x *Equivocation) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Equivocation) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Equivocation) GetMembers() []*LedgerMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Equivocation) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
 // HistoryRecord is one leaf of the Merkle history: an applied entry and what it caused.
 type HistoryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -947,7 +1025,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1037,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1050,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -1001,7 +1079,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1091,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1104,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -1058,7 +1136,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1148,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1161,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -1127,7 +1205,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1217,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1230,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -1198,7 +1276,7 @@ type MachineSnapshot struct {
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1288,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[16]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1301,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -1310,14 +1388,16 @@ type MemberReport struct {
 	// The ledger's time, continued with the sender's monotonic clock, and at most clock_ms. 0 if clock_ms is far ahead of it.
 	ExtrapolatedTimeMs int64 `protobuf:"varint,10,opt,name=extrapolated_time_ms,json=extrapolatedTimeMs,proto3" json:"extrapolated_time_ms,omitempty"`
 	// An encoded SealWindow of the next round. It is absent while the sender disputes the time.
-	SealWindow    *Attestation `protobuf:"bytes,90,opt,name=seal_window,json=sealWindow,proto3" json:"seal_window,omitempty"`
+	SealWindow *Attestation `protobuf:"bytes,90,opt,name=seal_window,json=sealWindow,proto3" json:"seal_window,omitempty"`
+	// The sender's newest encoded LedgerCheckpoints, without signature and public_key.
+	Checkpoints   []*Attestation `protobuf:"bytes,91,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1409,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[17]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1422,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -1422,6 +1502,13 @@ func (x *MemberReport) GetSealWindow() *Attestation {
 	return nil
 }
 
+func (x *MemberReport) GetCheckpoints() []*Attestation {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
 // RepairMessage requests or carries the frames of the history from one record on.
 type RepairMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1436,7 +1523,7 @@ type RepairMessage struct {
 
 func (x *RepairMessage) Reset() {
 	*x = RepairMessage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1535,7 @@ func (x *RepairMessage) String() string {
 func (*RepairMessage) ProtoMessage() {}
 
 func (x *RepairMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[18]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1548,7 @@ func (x *RepairMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
 func (*RepairMessage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairMessage) GetRecordIndex() uint64 {
@@ -1496,7 +1583,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[19]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1595,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[19]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1608,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -1608,7 +1695,15 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12#\n" +
-	"\rpayments_root\x18n \x01(\fR\fpaymentsRoot\"?\n" +
+	"\rpayments_root\x18n \x01(\fR\fpaymentsRoot\"\xd9\x01\n" +
+	"\fEquivocation\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x02 \x01(\x06R\tlineageId\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x125\n" +
+	"\amembers\x18\x04 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\amembers\x12>\n" +
+	"\fattestations\x18\x05 \x03(\v2\x1a.streamjury.v1.AttestationR\fattestations\"?\n" +
 	"\rHistoryRecord\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\"q\n" +
@@ -1638,7 +1733,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
 	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
 	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\x12M\n" +
-	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\"\x90\x04\n" +
+	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\"\xce\x04\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
@@ -1653,7 +1748,8 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x14extrapolated_time_ms\x18\n" +
 	" \x01(\x03R\x12extrapolatedTimeMs\x12;\n" +
 	"\vseal_window\x18Z \x01(\v2\x1a.streamjury.v1.AttestationR\n" +
-	"sealWindow\"^\n" +
+	"sealWindow\x12<\n" +
+	"\vcheckpoints\x18[ \x03(\v2\x1a.streamjury.v1.AttestationR\vcheckpoints\"^\n" +
 	"\rRepairMessage\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1675,7 +1771,7 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),               // 0: streamjury.v1.Entry
 	(*Attestation)(nil),         // 1: streamjury.v1.Attestation
@@ -1689,55 +1785,60 @@ var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*ReportedDowntime)(nil),    // 9: streamjury.v1.ReportedDowntime
 	(*ReportDate)(nil),          // 10: streamjury.v1.ReportDate
 	(*LedgerCheckpoint)(nil),    // 11: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),       // 12: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),             // 13: streamjury.v1.Outcome
-	(*InclusionProof)(nil),      // 14: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),        // 15: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),     // 16: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),        // 17: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),       // 18: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),          // 19: streamjury.v1.RoundShare
-	(*Transaction)(nil),         // 20: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),       // 21: streamjury.v1.KeygenMessage
-	(*Period)(nil),              // 22: streamjury.v1.Period
-	(*TransactionResult)(nil),   // 23: streamjury.v1.TransactionResult
-	(*Event)(nil),               // 24: streamjury.v1.Event
-	(*Genesis)(nil),             // 25: streamjury.v1.Genesis
-	(*BeaconState)(nil),         // 26: streamjury.v1.BeaconState
-	(*ChangeLedgerMembers)(nil), // 27: streamjury.v1.ChangeLedgerMembers
+	(*Equivocation)(nil),        // 12: streamjury.v1.Equivocation
+	(*HistoryRecord)(nil),       // 13: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),             // 14: streamjury.v1.Outcome
+	(*InclusionProof)(nil),      // 15: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),        // 16: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),     // 17: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),        // 18: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),       // 19: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),          // 20: streamjury.v1.RoundShare
+	(*Transaction)(nil),         // 21: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),       // 22: streamjury.v1.KeygenMessage
+	(*Period)(nil),              // 23: streamjury.v1.Period
+	(*LedgerMember)(nil),        // 24: streamjury.v1.LedgerMember
+	(*TransactionResult)(nil),   // 25: streamjury.v1.TransactionResult
+	(*Event)(nil),               // 26: streamjury.v1.Event
+	(*Genesis)(nil),             // 27: streamjury.v1.Genesis
+	(*BeaconState)(nil),         // 28: streamjury.v1.BeaconState
+	(*ChangeLedgerMembers)(nil), // 29: streamjury.v1.ChangeLedgerMembers
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	20, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	21, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
 	4,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
 	6,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
 	8,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	21, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	22, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
 	2,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
 	1,  // 6: streamjury.v1.Entry.sightings:type_name -> streamjury.v1.Attestation
 	1,  // 7: streamjury.v1.SealRound.windows:type_name -> streamjury.v1.Attestation
 	10, // 8: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
 	9,  // 9: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
-	22, // 10: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
-	22, // 11: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
-	23, // 12: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	24, // 13: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	11, // 14: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	25, // 15: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	11, // 16: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	26, // 17: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	11, // 18: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	11, // 19: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	2,  // 20: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	27, // 21: streamjury.v1.MachineSnapshot.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	19, // 22: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	3,  // 23: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	18, // 24: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	1,  // 25: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 10: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
+	23, // 11: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
+	24, // 12: streamjury.v1.Equivocation.members:type_name -> streamjury.v1.LedgerMember
+	1,  // 13: streamjury.v1.Equivocation.attestations:type_name -> streamjury.v1.Attestation
+	25, // 14: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	26, // 15: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	11, // 16: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	27, // 17: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	11, // 18: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	28, // 19: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	11, // 20: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	11, // 21: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	2,  // 22: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	29, // 23: streamjury.v1.MachineSnapshot.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	20, // 24: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	3,  // 25: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	19, // 26: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	1,  // 27: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
+	1,  // 28: streamjury.v1.MemberReport.checkpoints:type_name -> streamjury.v1.Attestation
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -1765,7 +1866,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

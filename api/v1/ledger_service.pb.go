@@ -385,7 +385,11 @@ type NodeStatus struct {
 	// The members, and each removed one that takes part until the beacon has a new key.
 	Participants []*LedgerMember `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
 	// The members whose entries this node has rejected as forged since it started, by ascending ID.
-	MemberFaults  []*MemberFault `protobuf:"bytes,90,rep,name=member_faults,json=memberFaults,proto3" json:"member_faults,omitempty"`
+	MemberFaults []*MemberFault `protobuf:"bytes,90,rep,name=member_faults,json=memberFaults,proto3" json:"member_faults,omitempty"`
+	// The node's own newest checkpoints, as in MemberReport.
+	Checkpoints []*Attestation `protobuf:"bytes,91,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// The first round since the node started of which it has seen two checkpoints.
+	Equivocation  *Equivocation `protobuf:"bytes,92,opt,name=equivocation,proto3" json:"equivocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +553,20 @@ func (x *NodeStatus) GetParticipants() []*LedgerMember {
 func (x *NodeStatus) GetMemberFaults() []*MemberFault {
 	if x != nil {
 		return x.MemberFaults
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCheckpoints() []*Attestation {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetEquivocation() *Equivocation {
+	if x != nil {
+		return x.Equivocation
 	}
 	return nil
 }
@@ -4323,7 +4341,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12#\n" +
 	"\ris_unrecorded\x18\x03 \x01(\bR\fisUnrecorded\"@\n" +
 	"\x14GetNodeStatusRequest\x12(\n" +
-	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xa6\x06\n" +
+	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xa5\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
@@ -4348,7 +4366,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x05voter\x18\x10 \x01(\bR\x05voter\x12<\n" +
 	"\x1amembership_file_unwritable\x18\x11 \x01(\bR\x18membershipFileUnwritable\x12?\n" +
 	"\fparticipants\x18\x12 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\fparticipants\x12?\n" +
-	"\rmember_faults\x18Z \x03(\v2\x1a.streamjury.v1.MemberFaultR\fmemberFaults\"a\n" +
+	"\rmember_faults\x18Z \x03(\v2\x1a.streamjury.v1.MemberFaultR\fmemberFaults\x12<\n" +
+	"\vcheckpoints\x18[ \x03(\v2\x1a.streamjury.v1.AttestationR\vcheckpoints\x12?\n" +
+	"\fequivocation\x18\\ \x01(\v2\x1b.streamjury.v1.EquivocationR\fequivocation\"a\n" +
 	"\vMemberFault\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
@@ -4789,42 +4809,43 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*Lineage)(nil),                    // 67: streamjury.v1.Lineage
 	(*HistoryHead)(nil),                // 68: streamjury.v1.HistoryHead
 	(*LedgerMember)(nil),               // 69: streamjury.v1.LedgerMember
-	(*Parameters)(nil),                 // 70: streamjury.v1.Parameters
-	(*ChangeLedgerMembers)(nil),        // 71: streamjury.v1.ChangeLedgerMembers
-	(*Sponsor)(nil),                    // 72: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 73: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 74: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 75: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 76: streamjury.v1.Stream
-	(Verdict)(0),                       // 77: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 78: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 79: streamjury.v1.Case
-	(*Payment)(nil),                    // 80: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 81: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 82: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 83: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 84: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 85: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 86: streamjury.v1.RelayQuality
-	(*Attestation)(nil),                // 87: streamjury.v1.Attestation
-	(*StreamRoute)(nil),                // 88: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 89: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 90: streamjury.v1.GetRunLogsRequest
-	(*GetProofRequest)(nil),            // 91: streamjury.v1.GetProofRequest
-	(*GetStateAttestationRequest)(nil), // 92: streamjury.v1.GetStateAttestationRequest
-	(*Genesis)(nil),                    // 93: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 94: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 95: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 96: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 97: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 98: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 99: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 100: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 101: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 102: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 103: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 104: streamjury.v1.InclusionProof
-	(*Proof)(nil),                      // 105: streamjury.v1.Proof
+	(*Attestation)(nil),                // 70: streamjury.v1.Attestation
+	(*Equivocation)(nil),               // 71: streamjury.v1.Equivocation
+	(*Parameters)(nil),                 // 72: streamjury.v1.Parameters
+	(*ChangeLedgerMembers)(nil),        // 73: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 74: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 75: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 76: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 77: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 78: streamjury.v1.Stream
+	(Verdict)(0),                       // 79: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 80: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 81: streamjury.v1.Case
+	(*Payment)(nil),                    // 82: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 83: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 84: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 85: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 86: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 87: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 88: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 89: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 90: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 91: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 92: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 93: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 94: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 95: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 96: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 97: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 98: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 99: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 100: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 101: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 102: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 103: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 104: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 105: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 106: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
@@ -4835,146 +4856,148 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	68,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
 	69,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
 	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	66,  // 8: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	70,  // 9: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	69,  // 10: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	67,  // 11: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	71,  // 12: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	65,  // 13: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	17,  // 14: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	72,  // 15: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	17,  // 16: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	73,  // 17: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,   // 18: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	74,  // 19: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	17,  // 20: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	75,  // 21: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,   // 22: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	76,  // 23: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	17,  // 24: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	77,  // 25: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	78,  // 26: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	79,  // 27: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	74,  // 28: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	76,  // 29: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	72,  // 30: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	79,  // 31: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	17,  // 32: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	34,  // 33: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	66,  // 34: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	36,  // 35: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	17,  // 36: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	34,  // 37: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	80,  // 38: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	81,  // 39: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	77,  // 40: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	39,  // 41: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	17,  // 42: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	34,  // 43: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	82,  // 44: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	42,  // 45: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	83,  // 46: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	17,  // 47: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	83,  // 48: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	84,  // 49: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	17,  // 50: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	34,  // 51: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	85,  // 52: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	86,  // 53: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	87,  // 54: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	55,  // 55: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	57,  // 56: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	66,  // 57: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	69,  // 58: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	74,  // 59: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	72,  // 60: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	88,  // 61: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	79,  // 62: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	59,  // 63: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	89,  // 64: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,   // 65: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 66: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 67: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 68: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 69: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 70: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 71: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 72: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 73: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 74: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 75: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 76: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 77: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 78: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	90,  // 79: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 80: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 81: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 82: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 83: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	28,  // 84: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	30,  // 85: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	32,  // 86: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	33,  // 87: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	35,  // 88: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	38,  // 89: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	41,  // 90: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	41,  // 91: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 92: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	46,  // 93: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	48,  // 94: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	50,  // 95: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	51,  // 96: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	91,  // 97: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	92,  // 98: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	52,  // 99: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	53,  // 100: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	56,  // 101: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	60,  // 102: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	62,  // 103: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 104: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 105: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	93,  // 106: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 107: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	94,  // 108: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 109: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	95,  // 110: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	72,  // 111: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	96,  // 112: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 113: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	74,  // 114: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 115: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	76,  // 116: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	88,  // 117: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	97,  // 118: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 119: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	98,  // 120: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	79,  // 121: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	99,  // 122: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	29,  // 123: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	31,  // 124: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	100, // 125: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	101, // 126: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	37,  // 127: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	40,  // 128: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	43,  // 129: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	44,  // 130: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	102, // 131: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	47,  // 132: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	49,  // 133: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	103, // 134: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	104, // 135: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	105, // 136: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	87,  // 137: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	54,  // 138: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	54,  // 139: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	58,  // 140: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	61,  // 141: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	63,  // 142: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	104, // [104:143] is the sub-list for method output_type
-	65,  // [65:104] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	70,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
+	71,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
+	66,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	72,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	69,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	67,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	73,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	65,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	17,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	74,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	17,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	75,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,   // 20: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	76,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	17,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	77,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,   // 24: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	78,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	17,  // 26: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	79,  // 27: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	80,  // 28: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	81,  // 29: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	76,  // 30: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	78,  // 31: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	74,  // 32: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	81,  // 33: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	17,  // 34: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	34,  // 35: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	66,  // 36: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	36,  // 37: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	17,  // 38: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	34,  // 39: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	82,  // 40: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	83,  // 41: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	79,  // 42: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	39,  // 43: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	17,  // 44: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	34,  // 45: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	84,  // 46: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	42,  // 47: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	85,  // 48: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	17,  // 49: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	85,  // 50: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	86,  // 51: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	17,  // 52: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	34,  // 53: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	87,  // 54: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	88,  // 55: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	70,  // 56: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	55,  // 57: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	57,  // 58: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	66,  // 59: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	69,  // 60: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	76,  // 61: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	74,  // 62: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	89,  // 63: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	81,  // 64: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	59,  // 65: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	90,  // 66: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 67: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 68: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 69: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 70: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 71: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 72: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 73: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 74: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 75: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 76: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 77: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 78: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 79: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 80: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	91,  // 81: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 82: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 83: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 84: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	27,  // 85: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	28,  // 86: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	30,  // 87: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	32,  // 88: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	33,  // 89: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	35,  // 90: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	38,  // 91: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	41,  // 92: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	41,  // 93: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 94: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	46,  // 95: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	48,  // 96: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	50,  // 97: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	51,  // 98: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	92,  // 99: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	93,  // 100: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	52,  // 101: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	53,  // 102: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	56,  // 103: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	60,  // 104: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	62,  // 105: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 106: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 107: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	94,  // 108: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 109: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	95,  // 110: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 111: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	96,  // 112: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	74,  // 113: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	97,  // 114: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 115: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	76,  // 116: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 117: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	78,  // 118: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	89,  // 119: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	98,  // 120: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 121: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	99,  // 122: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	81,  // 123: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	100, // 124: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	29,  // 125: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	31,  // 126: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	101, // 127: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	102, // 128: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	37,  // 129: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	40,  // 130: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	43,  // 131: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	44,  // 132: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	103, // 133: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	47,  // 134: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	49,  // 135: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	104, // 136: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	105, // 137: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	106, // 138: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	70,  // 139: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	54,  // 140: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	54,  // 141: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	58,  // 142: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	61,  // 143: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	63,  // 144: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	106, // [106:145] is the sub-list for method output_type
+	67,  // [67:106] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -122,6 +122,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HistoryDamaged = m.HistoryDamaged
 	r.Voter = m.Voter
 	r.MembershipFileUnwritable = m.MembershipFileUnwritable
+	r.Equivocation = m.Equivocation.CloneVT()
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -140,6 +141,13 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.MemberFaults = tmpContainer
+	}
+	if rhs := m.Checkpoints; rhs != nil {
+		tmpContainer := make([]*Attestation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Checkpoints = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1797,6 +1805,26 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 				return false
 			}
 		}
+	}
+	if len(this.Checkpoints) != len(that.Checkpoints) {
+		return false
+	}
+	for i, vx := range this.Checkpoints {
+		vy := that.Checkpoints[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Attestation{}
+			}
+			if q == nil {
+				q = &Attestation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Equivocation.EqualVT(that.Equivocation) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4077,6 +4105,32 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Equivocation != nil {
+		size, err := m.Equivocation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
+	}
+	if len(m.Checkpoints) > 0 {
+		for iNdEx := len(m.Checkpoints) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Checkpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if len(m.MemberFaults) > 0 {
 		for iNdEx := len(m.MemberFaults) - 1; iNdEx >= 0; iNdEx-- {
@@ -7976,6 +8030,16 @@ func (m *NodeStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Checkpoints) > 0 {
+		for _, e := range m.Checkpoints {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Equivocation != nil {
+		l = m.Equivocation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10229,6 +10293,76 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MemberFaults = append(m.MemberFaults, &MemberFault{})
 			if err := m.MemberFaults[len(m.MemberFaults)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checkpoints = append(m.Checkpoints, &Attestation{})
+			if err := m.Checkpoints[len(m.Checkpoints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Equivocation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Equivocation == nil {
+				m.Equivocation = &Equivocation{}
+			}
+			if err := m.Equivocation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -48,6 +48,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} rejected a forged entry of member {{ $labels.member }}. Remove that member if most nodes agree."
+      - alert: LedgerMembersEquivocate
+        expr: streamjury_ledger_equivocation_seen == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds signed, different histories of one round. Save them with `streamjury verify --follow` before a restart."
       - alert: LedgerHistoryDamaged
         expr: streamjury_ledger_history_damaged == 1
         for: 30m

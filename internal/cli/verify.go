@@ -93,11 +93,24 @@ func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifie
 
 type verifyCommand struct {
 	genesisHashFlag
-	From dateValue `placeholder:"DATE" help:"Accept the output of 'export --since' for this time or an earlier one: a day or an RFC 3339 time."`
-	File string    `arg:"" help:"Output of 'export', 'case prove' or 'payment prove'."`
+	From   dateValue `placeholder:"DATE" help:"Accept the output of 'export --since' for this time or an earlier one: a day or an RFC 3339 time."`
+	Follow bool      `help:"Be a witness until interrupted: verify the running ledger as it grows, after the export if one is given, and compare the checkpoints that its members sign."`
+	Proof  string    `type:"path" placeholder:"FILE" default:"equivocation.proof" help:"Where --follow saves the proof that members have signed different histories."`
+	File   string    `arg:"" optional:"" help:"Output of 'export', 'case prove', 'payment prove' or 'verify --follow'."`
 }
 
 func (c *verifyCommand) Run(s *session) error {
+	if c.Follow {
+		return c.follow(s)
+	} else if c.File == "" {
+		return newUsageError("expected a file, or --follow")
+	} else if file := readEquivocation(c.File); file != nil {
+		genesisHash, err := c.resolveGenesisHash(s)
+		if err != nil {
+			return err
+		}
+		return s.printEquivocation(genesisHash, file)
+	}
 	if content, err := readProofFile(c.File); err != nil {
 		return err
 	} else if content != nil {

@@ -135,8 +135,8 @@ func applyApproval(state *apiv1.BeaconState, memberID uint64) (*apiv1.BeaconStat
 	return next, nil
 }
 
-// applyComplaint starts a new session. The dealer may deal again: members do not lie, so the fault was transient,
-// and its deal may be needed. A holder that was offline may complain about a sharing that is already active; the
+// applyComplaint starts a new session. The dealer may deal again: a complaint proves nothing,
+// and the deal may be needed. A holder that was offline may complain about a sharing that is already active; the
 // session that follows gives it a valid share.
 func applyComplaint(state *apiv1.BeaconState, dealerID uint64) (*apiv1.BeaconState, error) {
 	sharing := getNewestSharing(state)

@@ -60,6 +60,9 @@ type Status struct {
 	AwaitsClocks bool
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
 	AgreeingPeerIDs []protocol.ReplicaID
+	// Checkpoints and Equivocation are as in NodeStatus.
+	Checkpoints  []*apiv1.Attestation
+	Equivocation *apiv1.Equivocation
 
 	// maxRulesVersions has an element for each member. It is 0 for one that does not report.
 	maxRulesVersions map[protocol.ReplicaID]uint32
@@ -99,6 +102,7 @@ type Core struct {
 	status  Status
 
 	ledgerClock extrapolatedClock
+	checkpoints checkpointExchange
 
 	// startPeriodEnd is the uptime until which the peers' clocks can lower this node's; 0 before the first Step.
 	startPeriodEnd time.Duration
@@ -132,13 +136,17 @@ func (c *Core) Receive(uptime time.Duration, from protocol.ReplicaID, payload []
 	if report.Repair != nil {
 		return report.Repair, nil
 	}
+	if err := c.driver.ReceiveReport(from, payload); err != nil { // It limits the size.
+		return nil, err
+	}
 	if c.peers[from] == nil {
 		c.peers[from] = new(peer)
 	}
 	c.peers[from].record(uptime, report)
+	c.checkpoints.receive(from, report.Checkpoints)
 	// An unconfirmed node reports on its own timer, so two of them do not answer each other without end.
 	c.isReportDue = c.isReportDue || report.AwaitsConfirmation && c.status.IsConfirmed
-	return nil, c.driver.ReceiveReport(from, payload)
+	return nil, nil
 }
 
 // EncodeRepair returns the payload that carries message. Send it only to one of Status.AgreeingPeerIDs, or in answer.
@@ -153,6 +161,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	running := c.listRunningPeers(input.Uptime)
 	now = c.limitStartingClock(input, now, running)
 	isConfirmed, err := c.compareHistories(input, running)
+	c.checkpoints.step(c.config.DriverConfig, input.View, isConfirmed)
 	c.status = c.newStatus(input, now, running, isConfirmed)
 	c.ledgerClock.advance(input.View.Time, now, input.Uptime)
 	bounds, hasMajority := c.computeSealTimeBounds(input, now, running)
@@ -187,7 +196,7 @@ func (c *Core) encodeReport(input Input, now protocol.Timestamp) []byte {
 	own, _ := (&apiv1.MemberReport{
 		ClockMs: int64(now), Head: input.Head, AppliedIndex: input.AppliedIndex, AwaitsConfirmation: !c.status.IsConfirmed,
 		MaxRulesVersion: c.config.MaxRulesVersion, MembershipFileUnwritable: input.IsMembershipFileUnwritable,
-		ExtrapolatedTimeMs: int64(c.ledgerClock.getConfirmedTime(now, c.driver.GetMaxClockLead())),
+		Checkpoints: c.checkpoints.own, ExtrapolatedTimeMs: int64(c.ledgerClock.getConfirmedTime(now, c.driver.GetMaxClockLead())),
 	}).MarshalVT() // The generated encoder has no failure path.
 	return slices.Concat(c.driverReport, own)
 }
@@ -205,7 +214,9 @@ func (c *Core) listSilentPeers(running []protocol.ReplicaID) []protocol.ReplicaI
 }
 
 func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol.ReplicaID, isConfirmed bool) Status {
-	status := Status{IsConfirmed: isConfirmed, maxRulesVersions: c.collectRulesVersions(input, running)}
+	status := Status{
+		IsConfirmed: isConfirmed, Checkpoints: c.checkpoints.own, Equivocation: c.checkpoints.equivocation, maxRulesVersions: c.collectRulesVersions(input, running),
+	}
 	clocks := []protocol.Timestamp{now}
 	if input.IsMembershipFileUnwritable {
 		status.unwritableFileIDs = append(status.unwritableFileIDs, c.config.ID)

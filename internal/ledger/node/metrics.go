@@ -68,6 +68,7 @@ func (m *metrics) registerGauges(getStatus func() *apiv1.NodeStatus, getConnecti
 	register("beacon_ready", "1 once key generation has finished.", func(s status) float64 { return convertBool(s.BeaconReady) })
 	register("history_damaged", "1 while damage to the history awaits repair.", func(s status) float64 { return convertBool(s.HistoryDamaged) })
 	register("membership_file_unwritable", "1 while the node cannot write its membership file.", func(s status) float64 { return convertBool(s.MembershipFileUnwritable) })
+	register("equivocation_seen", "1 once the node has seen two checkpoints of one round.", func(s status) float64 { return convertBool(s.Equivocation != nil) })
 	register("clock_offset_seconds", "This host's clock minus the median of the members' clocks.", func(s status) float64 { return float64(s.ClockOffsetMs) / 1000 })
 	register("connections", "Open API connections.", func(status) float64 { return float64(getConnectionCount()) })
 	register("watchers", "Open watches.", func(s status) float64 { return float64(s.WatcherCount) })

@@ -132,7 +132,9 @@ func (r *roundRunner) step(log *replica.Replica, current *summary, isLeader bool
 	input.WallClock, input.Uptime = protocol.NewTimestamp(r.now()), time.Since(r.startTime)
 	actions, err := r.core.Step(input)
 	status := r.core.GetStatus()
-	r.status.Store(&status)
+	if previous := r.status.Swap(&status); previous.Equivocation == nil && status.Equivocation != nil {
+		r.logger.Error("members have signed different histories; `streamjury verify --follow` saves the proof", "round", status.Equivocation.Round)
+	}
 	if errors.Is(err, history.ErrDiverged) {
 		return 0, err
 	} else if err != nil {

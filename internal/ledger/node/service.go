@@ -76,6 +76,8 @@ func (s *service) getNodeStatus() *apiv1.NodeStatus {
 		MaxRulesVersion:  state.MaxRulesVersion,
 		ClockOffsetMs:    peers.ClockOffset.Milliseconds(),
 		HistoryDamaged:   s.ledger.GetHistory().IsDamaged(),
+		Checkpoints:      peers.Checkpoints,
+		Equivocation:     peers.Equivocation,
 		MemberFaults:     s.faults.listFaults(),
 		Participants:     beacon.ListParticipants(current.view.BeaconState),
 

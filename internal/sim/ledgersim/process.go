@@ -153,6 +153,9 @@ func (p *process) stepDriver() {
 		IsLeader: p.status.IsLeader, VoterIDs: p.voterIDs,
 	})
 	w.requireNoError(err)
+	if equivocation := p.driver.GetStatus().Equivocation; equivocation != nil {
+		w.fail("agreement", "node %d holds two signed checkpoints of round %d", p.node.id, equivocation.Round)
+	}
 	p.isDriverStepDue, p.driverStepAt = false, w.now+actions.Timeout
 	for _, command := range actions.Proposals {
 		p.propose(command, func(error) {})

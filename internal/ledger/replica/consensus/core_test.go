@@ -146,10 +146,17 @@ func TestMalformedRaftMessagesAreRefused(t *testing.T) {
 	h.requireAppliedEverywhere("a")
 }
 
-func TestLeaderThatContradictsACommittedEntryIsReported(t *testing.T) {
+func TestContradictionOfACommittedEntryStopsOnlyARecoveringReplica(t *testing.T) {
 	h := newHarness(t, 3)
 	laterTerm := h.replicas[2].hardState.Term + 1
 	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(3)), Term: &laterTerm, LogTerm: &laterTerm, Index: new(uint64(1))}
+	err := h.replicas[2].Step(newRaftEnvelope(h, 3, 2, mustMarshal(message)))
+	require.ErrorContains(t, err, "entry 1 has term")
+	require.NotErrorIs(t, err, ErrDiverged)
+	h.propose(2, "a")
+	h.requireAppliedEverywhere("a")
+
+	h.replicas[2].recovery.isRecovered = false
 	require.ErrorIs(t, h.replicas[2].Step(newRaftEnvelope(h, 3, 2, mustMarshal(message))), ErrDiverged)
 }
 

@@ -107,7 +107,11 @@ func (c *Core) validateRaftMessage(message *raftpb.Message) error {
 		previous := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		if own := c.log.getPosition(previous.Index); own != previous && own.Term != 0 &&
 			previous.Index <= c.hardState.Commit && message.GetTerm() >= c.hardState.Term {
-			return fmt.Errorf("%w: entry %d has term %d there and %d here", ErrDiverged, own.Index, previous.Term, own.Term)
+			err := fmt.Errorf("entry %d has term %d there and %d here", own.Index, previous.Term, own.Term)
+			if c.recovery.isRecovered { // Then no correct peer contradicts it, and one that lies must not stop it.
+				return err
+			}
+			return fmt.Errorf("%w: %w", ErrDiverged, err)
 		}
 		return ValidateEntries(previous, message.Entries)
 	default:
