@@ -63,7 +63,14 @@ None of the rejected ones was built. The second member could send hashes instead
 
 The target was twice etcd's writes with every node checking. **It is missed.** `bench-peers --only ledger --ledger-duration 5s`, idle, alternating:
 
-THROUGHPUT
+| Version | Writes/s | etcd's | Ratio | Server CPU for each, µs |
+|---|---|---|---|---|
+| Third release: one node checks, and nobody confirms | 52,201; 51,541; 57,045 | 31,061; 30,882; 34,164 | 1.68; 1.67; 1.67 | 126; 121; 112 |
+| Every node checks once, and a second confirms | 25,667; 26,332; 26,051 | 31,916; 34,991; 32,417 | 0.80; 0.75; 0.80 | 271; 264; 262 |
+| That, with each batch checked on every core (f25d1345) | 25,245; 27,313; 27,735 | 29,892; 33,081; 32,640 | 0.84; 0.83; 0.85 | 292; 272; 274 |
+
+The second row ran in a set of its own. A cache of verified digests makes it five checks of a transaction instead of seven; its gain was not measured alone, and neither was the cost of the confirmation.
+A profile gave signatures 55% of the servers' time. I expected more from the last row, because the applying goroutine had 61% of it.
 
 **Roofline.** A batched check costs about 25 µs, so five nodes spend 125 µs on a write before anything else. Twice etcd's rate on the same ten cores leaves about 155 µs at full use, and the rest of a write takes about 95.
 The benchmark's batches of 64 have about 37 different signers, so one signature for each signer and batch saves only 42% of the checks (computed).
