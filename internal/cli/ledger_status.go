@@ -165,6 +165,14 @@ func describeNodeProblem(answer *nodeAnswer) string {
 	switch status := answer.status; {
 	case status.GetRecoveryObstacle() != "":
 		return status.RecoveryObstacle
+	case status.GetEquivocation() != nil:
+		return fmt.Sprintf("members have signed different histories of round %d; run 'verify --follow'", status.Equivocation.Round)
+	case len(status.GetMemberFaults()) > 0:
+		var memberIDs []uint64
+		for _, fault := range status.MemberFaults {
+			memberIDs = append(memberIDs, fault.MemberId)
+		}
+		return fmt.Sprintf("has rejected forged entries of members %v", memberIDs)
 	case status.GetHistoryDamaged():
 		return "a damaged record awaits repair"
 	case answer.isRemoved:
