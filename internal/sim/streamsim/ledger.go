@@ -58,9 +58,11 @@ func (w *world) verifyHeader(v view, header *wire.Header) (isValid bool) {
 // ledger is on side 0 of every partition, as is the issuer.
 type ledger struct {
 	view
-	time    protocol.Timestamp
-	isDown  bool
-	backups []view
+	time   protocol.Timestamp
+	isDown bool
+	// sealsResumeAt delays the first round after an outage, while the ledger already answers.
+	sealsResumeAt time.Time
+	backups       []view
 	// keyCount includes the keys that a restore has forgotten.
 	keyCount int
 }
@@ -68,7 +70,7 @@ type ledger struct {
 func (w *world) startLedger() {
 	w.ledger = ledger{view: view{version: 1, log: new(apiv1.RunLog), relays: w.drawRoute()}, time: protocol.NewTimestamp(w.now), keyCount: 1}
 	w.repeatTask(roundLength, func() {
-		if l := &w.ledger; !l.isDown {
+		if l := &w.ledger; !l.isDown && !w.now.Before(l.sealsResumeAt) {
 			sealedAt := protocol.NewTimestamp(w.now)
 			if w.Bug == LeaseEndFromStaleTime {
 				sealedAt = l.time

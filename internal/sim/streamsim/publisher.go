@@ -202,11 +202,8 @@ func (p *publisher) exchangeRuns() {
 // returnRead sometimes delays the answer for longer than a lease, as a pause of the process would.
 func (p *publisher) returnRead(read publishercore.LedgerRead) {
 	delay := p.drawLatency()
-	if p.Profile != Clean && !p.record.isHealed && p.isOneIn(30) {
+	if p.Profile != Clean && !p.record.isHealed && (p.isOneIn(30) || p.Profile == Overlaps && p.isOneIn(5)) {
 		delay = p.drawDuration(2 * maxOffline)
-	}
-	if p.Bug == StaleRead && p.lastRead.IsPublisher && len(p.lastRead.Log.GetRuns()) > 0 && p.lastRead.Log.Runs[len(p.lastRead.Log.Runs)-1].Id == uint64(p.id) && !p.record.isHealed {
-		read.Log = p.lastRead.Log
 	}
 	p.scheduleTask(p.now.Add(delay), func() {
 		if p.isLedgerInUse, p.lastRead = false, read; p.Bug == LeaseFromReply {
@@ -220,6 +217,11 @@ func (p *publisher) sendToLedger(deliver func()) {
 	p.scheduleTask(p.now.Add(p.drawLatency()), func() {
 		if p.reachesLedger(p.host.side) {
 			deliver()
+			return
+		}
+		if read := p.lastRead; p.Bug == StaleRead && read.IsPublisher { // A node of the minority answers.
+			read.SentAt = p.now
+			p.returnRead(read)
 			return
 		}
 		p.scheduleTask(p.now.Add(time.Second), func() {

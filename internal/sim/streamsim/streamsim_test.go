@@ -17,7 +17,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of each profile")
 	seedCount   = flag.Int("seeds", 500, "histories of each profile")
-	hasRareBugs = flag.Bool("rare-bugs", false, "also plant the bugs that take minutes to find")
+	hasRareBugs = flag.Bool("rare-bugs", false, "also plant the bugs that take thousands of histories to find")
 	isTraced    = flag.Bool("trace-history", false, "print each event")
 )
 
@@ -71,12 +71,12 @@ func TestCheckerFindsEachPlantedBug(t *testing.T) {
 		isRare   bool
 	}{
 		{streamsim.LongLease, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
-		{streamsim.LeaseFromReply, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
-		{streamsim.StaleRead, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.LeaseFromReply, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
+		{streamsim.StaleRead, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
 		{streamsim.OnlyPredecessor, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
-		{streamsim.LeaseEndFromStaleTime, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.LeaseEndFromStaleTime, streamsim.Overlaps, streamsim.ErrSilentLoss, true},
 		{streamsim.SharedLockID, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
-		{streamsim.CertainEmptyRun, streamsim.AnyLiars, streamsim.ErrSilentLoss, true},
+		{streamsim.CertainEmptyRun, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
 		{streamsim.RestoreAddsNoRun, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
 		{streamsim.IgnoredOverlap, streamsim.Overlaps, streamsim.ErrSilentLoss, false},
 		{streamsim.IgnoredUncertainty, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},

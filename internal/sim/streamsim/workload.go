@@ -111,6 +111,9 @@ func (w *world) injectOverlapEvent() {
 	case choice == 2:
 		selected.publisher.endRun()
 	case choice == 4:
+		if w.ledger.isDown {
+			w.ledger.sealsResumeAt = w.now.Add(w.drawDuration(2 * maxOffline))
+		}
 		w.ledger.isDown = !w.ledger.isDown && w.isOneIn(2)
 		w.trace("ledger: down is %t", w.ledger.isDown)
 	case choice > 8:
