@@ -19,7 +19,12 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	if found.class == classPath {
 		interval = epochLength
 	}
-	if !isProved || now.Sub(audited.accusedAt[found.class]) < interval {
+	if !isProved {
+		return proof{}, false
+	} else if now.Sub(audited.accusedAt[found.class]) < interval {
+		if found.class == classPath && audited.showsOnlyPathFaults() { // Two proofs are enough for a claim.
+			audited.provedUntil = audited.accusedAt[classPath].Add(interval)
+		}
 		return proof{}, false
 	}
 	switch {
@@ -30,9 +35,7 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 		audited.provedUntil = time.UnixMilli(fromMs + 2) // The encoded period starts a millisecond before its first failure.
 		audited.restartEvidence(audited.provedUntil, classDeclared)
 	default:
-		if audited.restartEvidence(now, found.class); audited.showsOnlyPathFaults() {
-			audited.provedUntil = now.Add(2 * interval)
-		}
+		audited.restartEvidence(now, found.class)
 	}
 	audited.accusedAt[found.class] = now
 	w.budget.spendMessages(now, exchangeMessages)
@@ -50,10 +53,7 @@ func (w *watcher) findAccusation(now time.Time, audited *suspect) (proof, bool) 
 		return found, isProved
 	}
 	if found.class == classDeclared && w.sponsor != 0 {
-		if record, isProved := found.selectRecord(w.policy.logThreshold, epochLength); isProved || !found.isMostlyOneRestart(epochLength) {
-			return record, isProved
-		}
-		found.class = classPath // Only jurors learn whether the relay has restarted.
+		return found.selectRecord(w.policy.logThreshold, epochLength)
 	}
 	span := found.downtime.getSpan()
 	if audited.isTotallySilent() { // One sample can then outlast a restart.

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"math"
-	"slices"
 	"sort"
 	"time"
 
@@ -65,12 +64,6 @@ func (p proof) selectRecord(logThreshold float64, epochLength time.Duration) (pr
 	start := times[provingCount-1]
 	p.logValue, p.downtime = p.sampler.replayEvidence(p.class, start, restart), p.sampler.history.estimateDowntime(p.class, start, p.downtime.lastAt, epochLength)
 	return p, true
-}
-
-// isMostlyOneRestart reports whether the time of one restart holds most of the proof's failures.
-func (p proof) isMostlyOneRestart(epochLength time.Duration) bool {
-	times := p.listFailureTimes()
-	return 2*findMaxIntervalSum(times, slices.Repeat([]float64{1}, len(times)), rules.GetExcusedRestart(epochLength)) > float64(len(times))
 }
 
 // findMaxIntervalSum returns the largest sum of the values whose times are less than length apart. times is sorted.
