@@ -53,7 +53,7 @@ Virtual time, 600 relays, `T` = 600 s, the flag storm, tuning seed 1. The droppe
 
 ## The faster ejection rule is unsafe
 
-The alternative, in the commit "Let a sentinel's second accusation replace the follow-up jury", lets a sentinel's second accusation replace the follow-up of a jury whose seats saw separate runs of misses. A bad path supplies
+The alternative, in commit 001f1ade, "Let a sentinel's second accusation replace the follow-up jury", lets a sentinel's second accusation replace the follow-up of a jury whose seats saw separate runs of misses. A bad path supplies
 the sentinel's part at any threshold, and an outage that is not total supplies the jury's. Seed 2, 600 relays; each honest relay also loses its whole 1%.
 
 | | rules 3 | two juries | sentinel and one jury |
@@ -84,6 +84,15 @@ The search among honest relays keeps that half empty. Making it yield sooner (`s
 | 50 | 409 s, 454 s | 46 of 80 | 0 |
 | 200 | 312 s, 413 s | 60 | 3 |
 | 600 | 304 s, 891 s | 63 | 12 |
+
+## Results, and what is left
+
+[The guarantees](../docs/guarantees.md#with-counting-juries) have the figures. Path faults are ejected two to three times as often as under rules 3 when many relays drop at once,
+but far less often than the 97% that was the aim. At full scale `mixed-60` fell from 98% to 94%, in only three runs: a loss of exactly 10% leaves the follow-up too short a window.
+
+- **Short epochs lost a case.** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records
+  span too much of the epoch to leave a follow-up window. At 600 s, 9 of 9 `declared_gaps` droppers are ejected.
+- **Not built:** one prepaid budget for all audit messages, which would make P4 hold by construction; and a cheap first sign of partial silence without a sentinel.
 
 ## What it deletes
 

@@ -23,5 +23,8 @@ only pays for the second proof that [a partition's excuse](fixed/partition-convi
 outcomes, as before. `streamjury status` warns below the size above. That size is measured for one dropper, and is no exact limit, which
 would depend on the number of droppers and on their streams.
 
+**With [counting juries](../counting-jury.md),** a seat no longer pays for a whole proof, but an ejection needs two juries. Of 10 droppers at once among 600 relays, 58% have
+their outcome, against 18% before. Of 30 it is 23%, against 12%: two juries for each exceed the audit budget. The paragraphs above describe rules 3.
+
 **Test.** `TestOpenBugs/path-fault-droppers-stay` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

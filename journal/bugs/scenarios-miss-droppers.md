@@ -60,6 +60,9 @@ reached their deadline. No run ejected an honest relay.
 | `silent-droppers` | 0 of 41, 0 of 37 | 0.83%, 0.83% |
 | `honest-outages` | | 0.73%, 0.71% |
 
+All of the above is under rules 3. With [counting juries](../counting-jury.md), eight runs of each of 16 scenarios with seed 9 gave 522 outcomes, against 532.
+`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which leave a follow-up jury little time.
+
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
 [confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried.
 
