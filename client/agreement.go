@@ -31,7 +31,7 @@ func (p *nodePool) isTrusted(node *nodeConnection) bool {
 	return len(p.nodes) < minDistrustedMembers || slices.ContainsFunc(p.trustedMembers, node.isMember)
 }
 
-// callTwoMembers is call for an answer that one member must not decide. It returns the first two consecutive answers of
+// callTwoMembers is call for an answer that one member must not decide. It returns the first two answers of
 // different members that match, or a trusted member's answer twice. A record that changes faster than two calls never
 // has such answers.
 func callTwoMembers[Request, Response any](
@@ -40,6 +40,7 @@ func callTwoMembers[Request, Response any](
 	if err := checkQuerySize(request); err != nil {
 		return nil, nil, err
 	}
+	responses := map[uint64]*Response{} // The last of each member.
 	err = c.retry(ctx, func(current *attempt) error {
 		var response *Response
 		if err := c.runAttempt(ctx, current, daemoncalls.RetryLimits{}, func(ctx context.Context, node service) (err error) {
@@ -48,12 +49,16 @@ func callTwoMembers[Request, Response any](
 		}); err != nil {
 			return err
 		}
-		if first, second = second, response; c.nodes.isTrusted(current.node) {
-			first = second
-		} else if !current.followsAnswer() || !isMatch(first, second) {
-			return errUnconfirmed
+		if first, second = response, response; c.nodes.isTrusted(current.node) {
+			return nil
 		}
-		return nil
+		for id, earlier := range responses {
+			if first = earlier; id != current.node.member.Id && isMatch(first, second) {
+				return nil
+			}
+		}
+		responses[current.node.member.Id] = response
+		return errUnconfirmed
 	})
 	if err != nil {
 		return nil, nil, err

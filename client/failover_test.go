@@ -28,10 +28,11 @@ var errNoQuorum = connect.NewError(connect.CodeUnavailable, errors.New("no quoru
 // fakeNode answers with the functions that a test sets.
 type fakeNode struct {
 	apiv1connect.UnimplementedLedgerServiceHandler
-	submit func(context.Context, *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error)
-	watch  func(context.Context, *apiv1.WatchRequest, *connect.ServerStream[apiv1.WatchUpdate]) error
-	export func(*connect.ServerStream[apiv1.FileChunk]) error
-	relay  *apiv1.Relay
+	submit  func(context.Context, *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error)
+	watch   func(context.Context, *apiv1.WatchRequest, *connect.ServerStream[apiv1.WatchUpdate]) error
+	export  func(*connect.ServerStream[apiv1.FileChunk]) error
+	relay   *apiv1.Relay
+	sponsor *apiv1.Sponsor
 	// getNetwork may be nil.
 	getNetwork func(context.Context) error
 	// hasNoMethods makes the node answer as an earlier release does to a method that it lacks.
@@ -63,6 +64,10 @@ func (n fakeNode) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) 
 		return n.UnimplementedLedgerServiceHandler.GetRelay(ctx, request)
 	}
 	return n.relay, nil
+}
+
+func (n fakeNode) GetSponsor(context.Context, *apiv1.GetSponsorRequest) (*apiv1.Sponsor, error) {
+	return n.sponsor, nil
 }
 
 func (n fakeNode) Export(_ context.Context, _ *apiv1.ExportRequest, stream *connect.ServerStream[apiv1.FileChunk]) error {
@@ -290,4 +295,20 @@ func TestOneMembersAnswerSufficesOnlyIfItAloneIsConfigured(t *testing.T) {
 	defer trusting.Close()
 	require.NoError(t, trusting.SetMembers(distrusting.Members()))
 	require.NoError(t, getError(submitTransfer(t.Context(), trusting, 1)))
+}
+
+// In a rolling upgrade, the two releases may give a record different fields.
+func TestAnyTwoMembersAgreeWhateverTheirOrder(t *testing.T) {
+	t.Parallel()
+	earlier, later := fakeNode{sponsor: &apiv1.Sponsor{Id: 1}}, fakeNode{sponsor: &apiv1.Sponsor{Id: 1, Restricted: true}}
+	var calls sync.WaitGroup
+	for range 12 { // Each client has its own random order.
+		ledger := newClient(t, earlier, later, earlier, later)
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			assert.NoError(t, getError(ledger.GetSponsor(ctx, 1)))
+		})
+	}
+	calls.Wait()
 }
