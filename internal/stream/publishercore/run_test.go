@@ -130,6 +130,23 @@ func TestPublisherThatReachedNothingYieldsToALaterOne(t *testing.T) {
 	later.publishConfirmed("a")
 }
 
+func TestStandbyDoesNotYieldToARunThatRegisteredAgainAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	running := w.startPublisher()
+	standby := w.addPublisher(nil)
+	standby.isCutOffFromLedger = true
+	w.advanceTime(2 * startMargin)
+	w.log.Reset()
+	runlog.RecordRestore(&w.log, protocol.NewTimestamp(w.now), runlog.DefaultMaxOffline.Milliseconds())
+	w.advanceTime(time.Second)
+	running.requestLedger()
+	w.waitUntil(func() bool { return runlog.GetLastRun(&w.log).GetId() != 0 })
+	standby.isCutOffFromLedger = false
+	standby.connectRelays(0, 1, 2, 3, 4)
+	w.waitUntil(running.IsSuperseded)
+	standby.publishConfirmed("a")
+}
+
 func TestFullGenerationContinuesWithoutAGapOrProvisionally(t *testing.T) {
 	w := newWorld(t)
 	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MaxRunLength = 4 })
