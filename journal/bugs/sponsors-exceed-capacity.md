@@ -46,9 +46,12 @@ subscribers. Each is worse than this bug, in which a relay refuses only when rea
 at two sponsors let it refuse, without loss of pay, the share of real subscribers that they would have displaced. An honest relay under
 real connections gives the same reports.
 
-**What remains.** Issuers still admit more than the capacity, and the refused subscribers read from their backups. Nothing is excused for subscribers that the
-ledger does not count: those of [another issuer](fixed/other-issuers-subscribers-uncounted.md), of the time before a report, and of a long ledger outage.
+**What remains.** Each sponsor's [quota](../../docs/admission.md#quotas) is still 75%, so together they cover more than the capacity, and the refused subscribers read from their backups. Nothing is excused for
+subscribers that the ledger does not count: those of the time before a report, and of a long ledger outage.
 If the refused ones are billed more often than the rest, the difference is withheld too.
 
-**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/sponsor/issuer is an expected failure. `TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse` and
+**Next step.** A ticket past a quota is now best effort and no longer refused, which removes the objection to the first two quotas above. The ledger could put each sponsor's share
+of `divideCapacity` into its routes. The excuse could then go.
+
+**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/sponsor/audience is an expected failure. `TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse` and
 `TestOverloadExcusesNoOtherLoss` in internal/ledger/state cover the pay.

@@ -183,6 +183,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 			handler = d.config.WrapHandler(handler)
 		}
 		server := transport.HTTPServer{Handler: d.answerProbes(handler), TLS: tlsConfig, MaxConnections: maxConnections, Logger: d.config.Logger}
+		d.gate.WatchListener(listener)
 		group.Go(func() error { return server.Serve(ctx, listener) })
 	}
 	if d.issuer != nil {

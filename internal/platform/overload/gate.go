@@ -42,6 +42,8 @@ type Gate struct {
 
 	mutex  sync.Mutex
 	queues []*Queue
+	// backlogs return the lengths of the watched listeners' accept queues.
+	backlogs []func() int
 	// freeCount callers may still start in this round. It is 0 while isDispatching.
 	freeCount     int
 	isDispatching bool
@@ -209,9 +211,11 @@ func (g *Gate) dispatchRounds() {
 	for admittedCount := 0; ; {
 		startedAt := time.Now()
 		g.waitForScheduler()
+		duration := time.Since(startedAt)
+		g.waitForAccepts(maxPauseFactor * duration)
 		g.mutex.Lock()
 		if admittedCount >= roundSize {
-			g.interval += (time.Since(startedAt)/time.Duration(admittedCount) - g.interval) / intervalSampleCount
+			g.interval += (duration/time.Duration(admittedCount) - g.interval) / intervalSampleCount
 		}
 		if admittedCount = g.admitRoundLocked(); admittedCount < roundSize {
 			g.freeCount, g.isDispatching = roundSize-admittedCount, false

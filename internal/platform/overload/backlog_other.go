@@ -1,0 +1,7 @@
+//go:build !linux
+
+package overload
+
+import "syscall"
+
+func getAcceptBacklog(syscall.RawConn) int { return 0 }
