@@ -31,4 +31,6 @@ ledger nodes had the same gap before their TLS handshakes.
 
 - That queueing is free. It costs about a quarter of a join, so a burst of 25 s of work that arrives at once delays the notices themselves past 5 s. Clients then
   reconnected at that interval, and kept it so: 18,768 dials for 4,375 joins. A handshake that follows a silent one now has 10 s more.
+- That a renewal's own queue protects it. The kernel's accept queue comes first. With four threads on a sixth of a core, the one accepting goroutine got too little time to
+  empty it, and 60 of 60 subscriptions with 40 s tokens were silent for up to 26 s. A round now waits for that queue, for at most seven times its own duration: 0 of 60.
 - That turns would protect requests on open connections. With 16 requests on each, handshakes ran ahead of them, and shared clients reached only 27% to 45%. One request for a whole watchlist removed that.

@@ -95,7 +95,7 @@ var mutations = []struct {
 	},
 	{
 		name: "a token admits to every stream", path: "../sponsor/issuer/access.go",
-		original: "if !isAllowed {", replacement: "if !isAllowed && false {",
+		original: "!slices.ContainsFunc(v.claims.Streams, matchesStream) {", replacement: "!slices.ContainsFunc(v.claims.Streams, matchesStream) && false {",
 		episodeNames: "outage", expectedCheck: "access",
 	},
 	{

@@ -32,7 +32,8 @@ func LimitRequests(handler http.Handler, selectQueue func(*http.Request) (*Queue
 
 // FindRefusal returns the refusal of LimitHandshakes or LimitRequests that a Connect client's err reports, or nil.
 func FindRefusal(err error) *BusyError {
-	if answer, isConnect := errors.AsType[*connect.Error](err); isConnect {
+	// Meta writes to a local error, which concurrent callers can share.
+	if answer, isConnect := errors.AsType[*connect.Error](err); isConnect && connect.IsWireError(err) {
 		if seconds, err := strconv.ParseUint(answer.Meta().Get(RetryHeader), 10, 16); err == nil {
 			return &BusyError{min(time.Duration(seconds)*time.Second, MaxRetryDelay)}
 		}
