@@ -25,6 +25,9 @@ Each stream has a rate, an audience and a run.
 | Relays | Epochs | New | Afterwards | Growth |
 |---|---|---|---|---|
 | 150 | 300 | 242,512 B | 275,009 B | 13.4% |
+| 150 | 52,560, a year: 157,830 relay IDs and 1,052,200 stream IDs | 242,512 B | 287,227 B | 18.4% |
+
+The year takes 14 minutes with `-churn-relays 150 -churn-epochs 52560`. It was not run with 6,000 relays, and the heap was not measured.
 
 Most of the growth does not depend on age: half an hour of closed streams, and the relays that are unbonding. The rest is the width of larger IDs.
 The first measurement was 28%, with streams that had no reports and no run. With reports it was 24%, of which 5 points were each relay's last eight unpaid periods, which rules 4 do not need.
@@ -51,3 +54,5 @@ The best that one thread could do with this memory layout is about 300 ms (compu
 **Not built: slices.** Under rules 4 a stream's charge depends only on its tenures and on the evidence, so it can be computed in a later entry. The ledger's time would stay at the epoch's end, as in
 a catch-up, and evidence would wait meanwhile. Slicing only the computation is not enough: the last entry would still pay 60,000 relays and encode 35 MB, about 300 ms. Each slice must emit its own charges,
 which the archive, `GetSettlement`, statements and the checkers must then join. The rebalancing draw and the snapshot's capture need slices too.
+
+The archive's `ListRelayQuality` still visits every group of relay IDs up to the highest.

@@ -47,6 +47,18 @@ A relay sends keepalives to five nodes instead of three.
 - "A node can submit its queue at any time." One that lags signs under an old lineage, which the others take for a forgery. It waits for contact with a majority.
 - A ledger that restarts before it records any report now makes all relays absent, where rules 3 restarted their grace for ever. That is a shared outage, so it is excused and publishers report it.
 
+## Runs on real processes
+
+| Run | Result |
+|---|---|
+| `make demo` | No violation; the lowest honest pay ratio is 0.9999 |
+| `ledger-outage`, at a load average of 50 to 200 on 32 cores | No violation; the lowest ratio is 0.9725, where it was 0.974. One of its two publishers restarts in the outage |
+| The same at a load average of up to 386 | Violations, with a ratio of about 0.95: the restarted publisher's reports lack 8 or 9 s for a stop of 2 s. The other publisher's were complete |
+| Robustness, `second_upgrade`, seed 1003, 20 faults | No violation |
+| Robustness, `plain`, seed 11, 50 faults with outages and restores | One finding, the publisher's redial above; not repeated after the check was changed |
+
+The episodes `clock`, `clone`, `salvage` and `corruption`, the scenario `growth` and the planted bugs of `make robustness-mutations` were not run against this rule.
+
 ## Options
 
 | Option | Why not |
