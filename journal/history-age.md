@@ -59,3 +59,9 @@ with a lost segment kept reporting success.
 
 **Not done.** The read-back of a cold file may come from the page cache; the scrubber reads it again in each pass. An older release's file is converted only once its last
 segment is full. Salvage copies the local files and writes a whole backup file, so it needs the space of the plain history.
+
+## The layout file
+
+Its first form was JSON without a checksum. In a fault run a torn one stopped its node at each of 590 starts, and after a restart of all nodes the ledger
+stayed down. A checksum would have made the node fetch its whole history for 30 bytes, or lose it on a ledger of one node. So the segment size is now in the
+file's name, as the marker's version is, and the content is only the cold directory's path, which the node's setting replaces.

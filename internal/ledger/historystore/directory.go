@@ -1,21 +1,27 @@
 package historystore
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"regexp"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// layout is the content of the layout file, which a store has once it uses segments.
+const layoutNameFormat = "layout-%d.v1"
+
+var layoutNamePattern = regexp.MustCompile(`^layout-(\d{1,15})\.v1$`)
+
+// layout is stored in a file once a store uses segments. No damage to that file's content keeps the store from opening.
 type layout struct {
-	SegmentBytes  int64  `json:"segment_bytes"`
-	ColdDirectory string `json:"cold_directory,omitempty"`
+	// SegmentBytes is in the file's name.
+	SegmentBytes int64
+	// ColdDirectory is the file's content, which UseColdDirectory replaces with the node's setting.
+	ColdDirectory string
 }
 
 // storeDirectory is what a store shares with its extensions.
@@ -33,21 +39,16 @@ func openDirectory(fileSystem vfs.FS, path string) (*storeDirectory, error) {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	d, stored := &storeDirectory{fs: fileSystem, path: path}, new(layout)
-	err := d.readFile(d.getPath(layoutFileName), func(file *io.SectionReader) error {
-		if err := json.NewDecoder(file).Decode(stored); err != nil {
-			return err
-		}
-		return checkSegmentBytes(stored.SegmentBytes)
-	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	d.layout.Store(stored)
+	d := &storeDirectory{fs: fileSystem, path: path}
 	fileNames, err := fileSystem.List(path)
 	if err != nil {
 		return nil, err
 	}
+	stored, err := d.readLayout(fileNames)
+	if err != nil {
+		return nil, err
+	}
+	d.layout.Store(&stored)
 	for _, name := range []string{recordsFileName, offsetsFileName, hashesFileName} {
 		file, err := openSegmentedFile(d, name, fileNames)
 		if err != nil {
@@ -59,6 +60,25 @@ func openDirectory(fileSystem vfs.FS, path string) (*storeDirectory, error) {
 		d.files = append(d.files, file)
 	}
 	return d, nil
+}
+
+// readLayout takes segments without a layout file to have the default size. The store's hashes reject a wrong one as damage.
+func (d *storeDirectory) readLayout(fileNames []string) (stored layout, err error) {
+	for _, name := range fileNames {
+		if segmentNamePattern.MatchString(name) {
+			stored.SegmentBytes = Retention{}.GetSegmentBytes()
+		}
+		if match := layoutNamePattern.FindStringSubmatch(name); match != nil {
+			stored.SegmentBytes, _ = strconv.ParseInt(match[1], 10, 64) // The pattern admits only valid numbers.
+			err = d.readFile(d.getPath(name), func(file *io.SectionReader) error {
+				content, err := io.ReadAll(file)
+				stored.ColdDirectory = string(content)
+				return err
+			})
+			return stored, errors.Join(err, checkSegmentBytes(stored.SegmentBytes))
+		}
+	}
+	return stored, nil
 }
 
 func checkSegmentBytes(segmentBytes int64) error {
@@ -81,7 +101,7 @@ func (d *storeDirectory) setLayoutLocked(next layout) error {
 	if err := checkSegmentBytes(next.SegmentBytes); err != nil || next == previous {
 		return err
 	}
-	if err := replaceFile(d.fs, d.getPath(layoutFileName), func(writer io.Writer) error { return json.NewEncoder(writer).Encode(next) }); err != nil {
+	if err := WriteFile(d.fs, d.getPath(fmt.Sprintf(layoutNameFormat, next.SegmentBytes)), []byte(next.ColdDirectory)); err != nil {
 		return err
 	}
 	for _, file := range d.files {

@@ -244,3 +244,22 @@ func TestConversionShrinksTheFirstFileBesideAppendsAndReads(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, original[:segmentBytes], expanded, "any zstd tool expands a segment")
 }
+
+func TestDamagedLayoutFileLosesNoRecord(t *testing.T) {
+	for _, content := range []string{"", "/co", "\xff\x00{"} {
+		fileSystem := vfs.NewMem()
+		require.NoError(t, compactStore(t, createDatedStore(t, fileSystem)))
+		require.NoError(t, historystore.WriteFile(fileSystem, "/history/"+listFiles(t, fileSystem, "/history", "layout", "")[0], []byte(content)))
+		store := openStore(t, fileSystem)
+		require.NoError(t, store.UseColdDirectory(testRetention.ColdDirectory))
+		require.NoError(t, store.Rewind(buildDatedTree(datedRecordCount)))
+		requireDatedRecords(t, store, 0)
+	}
+}
+
+func TestWrongSegmentSizeIsDamage(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	require.NoError(t, compactStore(t, createDatedStore(t, fileSystem)))
+	require.NoError(t, fileSystem.Remove("/history/"+listFiles(t, fileSystem, "/history", "layout", "")[0]))
+	require.ErrorIs(t, openStore(t, fileSystem).Rewind(buildDatedTree(datedRecordCount)), historystore.ErrCorrupt)
+}

@@ -77,9 +77,6 @@ func openSegmentedFile(directory *storeDirectory, name string, fileNames []strin
 			}
 		}
 	}
-	if err == nil && len(f.segments) > 0 && f.segmentBytes == math.MaxInt64 {
-		err = fmt.Errorf("%s has segments, but %s is missing", f.getPath(name), layoutFileName)
-	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}

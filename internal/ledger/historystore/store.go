@@ -27,7 +27,6 @@ const (
 	markerFileName  = "intact.v1"
 	// progressFileName describes the records that an extension has added.
 	progressFileName = "progress"
-	layoutFileName   = "layout.v1"
 	stagedSuffix     = ".staged"
 
 	offsetSize = 8
