@@ -92,6 +92,8 @@ but far less often than the 97% that was the aim. At full scale `mixed-60` fell 
 
 - **Short epochs lost a case.** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records
   span too much of the epoch to leave a follow-up window. At 600 s, 9 of 9 `declared_gaps` droppers are ejected.
+- **Real processes, on an overloaded machine.** The demo passes. `honest-outages` and `honest-partitions` ran once each, and ejected nobody, but both exit with 1.
+  The first missed 1 of 7.2 million messages. The second also missed messages, spent 1.19% on audits, and paid one relay 94%.
 - **Not built:** one prepaid budget for all audit messages, which would make P4 hold by construction; and a cheap first sign of partial silence without a sentinel.
 
 ## What it deletes
