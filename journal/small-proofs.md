@@ -44,5 +44,6 @@ The deals' transcript binds the holders to the key, so the key chain also shows 
 
 **Wrong guess.** The first version accepted the holders of any key in the chain. An independent inspection showed that founders who had long been replaced could then attest an edited present
 state with the true root. A state must now await a round of its signers' key, and the verifier must replay a reveal after it. The true reveal verifies only under the key of that time, and a false one changes the root.
+That was not enough: a forged state could hold the true key as a pending one, which the next record activated. So the signers' key must also be the state's active key, and that of the first reveal.
 
 An empty node [starts from such a state](catch-up.md#an-empty-node) too.

@@ -324,11 +324,26 @@ func TestHoldersOfAnEarlierKeyCannotAttestThePresentState(t *testing.T) {
 	relabeled := sealedRound.CloneVT()
 	relabeled.PublicKey = firstSharing.Commitments[0]
 	snapshot.Header.UnsignedCheckpoints = []*apiv1.LedgerCheckpoint{relabeled}
+	presentSharing := snapshot.Header.Beacon.Active
+	snapshot.Header.Beacon = &apiv1.BeaconState{Pending: presentSharing} // The next record would activate it.
+	require.ErrorContains(t, verifyForgery(b.GetCheckpoint()), "does not await a round of beacon key")
+
+	snapshot.Header.Beacon = &apiv1.BeaconState{Active: presentSharing.CloneVT()}
+	snapshot.Header.Beacon.Active.Commitments = firstSharing.Commitments
 	require.ErrorContains(t, verifyForgery(b.GetCheckpoint()), "does not sign these records")
 
 	selfSigned := relabeled.CloneVT()
 	selfSigned.Signature = founders.newThresholdSigner(firstSharing, 1, 2)(b.GetScheme().EncodeCheckpointMessage(selfSigned))
 	require.ErrorContains(t, verifyForgery(selfSigned), "reveals no round after its state")
+}
+
+func TestFirstRevealAfterASignedStateMustBeOfItsKey(t *testing.T) {
+	t.Parallel()
+	b := replaceFounders(t)
+	firstKey := startHistoryFrom(t, b, 6).GetBeaconState().Active.Commitments[0]
+	b.runRound(5, 6)
+	require.NoError(t, proof.CheckFirstReveal(b.GetBeaconState().Active.Commitments[0], b.GetCheckpoint()))
+	require.ErrorContains(t, proof.CheckFirstReveal(firstKey, b.GetCheckpoint()), "have attested the state before it")
 }
 
 // startHistoryFrom returns the first recordCount records of source.

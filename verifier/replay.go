@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/proof"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -24,6 +25,8 @@ type replay struct {
 	continuity         continuity
 	keyChain           keyChain
 	omissions          []feeOmission
+	// startKey is the beacon key whose holders have attested the state that the replay begins with, if any.
+	startKey []byte
 }
 
 // feeOmission is a record of rules 2 that lacks the movements of feeCount earlier repeated requests.
@@ -94,6 +97,11 @@ func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) e
 	case *apiv1.Entry_Transaction:
 		r.report.TransactionCount++
 	case *apiv1.Entry_RevealRound:
+		if !r.isStartConfirmed() {
+			if err := proof.CheckFirstReveal(r.startKey, r.ledger.GetCheckpoint()); err != nil {
+				return err
+			}
+		}
 		r.report.RoundCount++
 		r.queueCheckpoint(r.ledger.GetCheckpoint(), index)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/proof"
@@ -44,6 +45,7 @@ func loadStart(header *apiv1.ExportHeader, export io.Reader, from time.Time) (*m
 // startAtSignedState makes a replay trust the state that it begins with.
 func (r *replay) startAtSignedState() {
 	r.report.StartTime, r.coveredRecordCount = r.ledger.GetState().GetTime().Time(), r.ledger.GetRecordCount()
+	r.startKey = beacon.GetPublicKey(r.ledger.GetBeaconState())
 	r.keyChain.trustCurrentState(r.ledger)
 	for _, lineage := range r.ledger.ListLineages() {
 		r.trackContinuity(&apiv1.Entry{Kind: &apiv1.Entry_StartLineage{StartLineage: lineage}})

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
@@ -57,8 +58,8 @@ type catchUp struct {
 	// ledger is ahead of store only at a signed state, until the records before that are copied. It is nil after a failure.
 	ledger *machine.Machine
 	store  *historystore.Store
-	// isStateUnconfirmed is true from a signed state until a reveal has been replayed on it; see proof.OpenSignedState.
-	isStateUnconfirmed bool
+	// unconfirmedKey is the beacon key of a signed state until a reveal has been replayed on it; see proof.OpenSignedState.
+	unconfirmedKey []byte
 	// confirm, unless nil, must accept the stored records before they count as progress.
 	confirm func(*replica.Head) error
 	// unsavedBytes and uncompactedBytes count the records since the last saveProgress and the last compaction.
@@ -90,7 +91,9 @@ func (c *catchUp) Open() (_ *replica.Head, err error) {
 		}
 		c.store = c.ownStore
 	}
-	c.isStateUnconfirmed = c.isCopying()
+	if c.unconfirmedKey = nil; c.isCopying() {
+		c.unconfirmedKey = beacon.GetPublicKey(c.ledger.GetBeaconState())
+	}
 	return getHead(new(c.store.GetTree())), nil
 }
 
@@ -131,7 +134,7 @@ func (c *catchUp) UseSignedState(encoded []byte) {
 		return
 	}
 	if ledger, err := proof.OpenSignedState(signed); err == nil && ledger.GetRecordCount() > c.ledger.GetRecordCount() {
-		c.ledger, c.isStateUnconfirmed = ledger, true
+		c.ledger, c.unconfirmedKey = ledger, beacon.GetPublicKey(ledger.GetBeaconState())
 	}
 }
 
@@ -142,6 +145,8 @@ func (c *catchUp) ReadRecords(source io.Reader, end *replica.Head) error {
 		endIndex, addRecords := end.RecordCount, c.replayRecords
 		if c.isCopying() {
 			endIndex, addRecords = min(endIndex, c.ledger.GetRecordCount()), c.copyRecords
+		} else if c.unconfirmedKey != nil {
+			endIndex = c.store.GetRecordCount() + 1 // A longer batch could hide the first reveal.
 		}
 		records, readErr := readRecordBatch(source, c.store.GetRecordCount(), endIndex)
 		if err := addRecords(records); err != nil {
@@ -178,7 +183,12 @@ func (c *catchUp) replayRecords(records [][]byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadTransfer, err)
 	}
-	c.isStateUnconfirmed = c.isStateUnconfirmed && c.ledger.GetCheckpoint() == previousCheckpoint
+	if revealed := c.ledger.GetCheckpoint(); c.unconfirmedKey != nil && revealed != previousCheckpoint {
+		if err := proof.CheckFirstReveal(c.unconfirmedKey, revealed); err != nil {
+			return errors.Join(err, c.Discard())
+		}
+		c.unconfirmedKey = nil
+	}
 	for index, record := range records {
 		if err := c.store.AppendHashed(record, hashes[index]); err != nil {
 			return err
@@ -217,7 +227,7 @@ func (c *catchUp) countRecords(records [][]byte) error {
 }
 
 func (c *catchUp) saveProgress() error {
-	if c.isStateUnconfirmed && !c.isCopying() {
+	if c.unconfirmedKey != nil && !c.isCopying() {
 		return nil // Open would take the state for a confirmed one.
 	}
 	if c.confirm != nil {
@@ -278,7 +288,7 @@ func (c *catchUp) Discard() error {
 }
 
 func (c *catchUp) Save(writer io.Writer) error {
-	if c.isStateUnconfirmed {
+	if c.unconfirmedKey != nil {
 		return fmt.Errorf("%w: it reveals no round after its signed state", replica.ErrBadTransfer)
 	}
 	if err := c.store.Sync(); err != nil {

@@ -92,7 +92,7 @@ func VerifyStateAttestations(signed *apiv1.SignedState) (*apiv1.StateSummary, er
 }
 
 // OpenSignedState returns the machine at a state that VerifyStateAttestations accepts. Its signers may have been replaced long
-// before its time. The caller must therefore replay a reveal that follows it, which only the key of that time has signed.
+// before its time. The caller must therefore replay the next reveal, which only the key of that time has signed, and call CheckFirstReveal.
 func OpenSignedState(signed *apiv1.SignedState) (*machine.Machine, error) {
 	summary, err := VerifyStateAttestations(signed)
 	if err != nil {
@@ -115,8 +115,18 @@ func OpenSignedState(signed *apiv1.SignedState) (*machine.Machine, error) {
 	isOfOtherKey := func(round *apiv1.LedgerCheckpoint) bool {
 		return !bytes.Equal(round.PublicKey, summary.BeaconPublicKey)
 	}
-	if len(unsigned) == 0 || slices.ContainsFunc(unsigned, isOfOtherKey) {
+	isActive := bytes.Equal(beacon.GetPublicKey(ledger.GetBeaconState()), summary.BeaconPublicKey)
+	if !isActive || len(unsigned) == 0 || slices.ContainsFunc(unsigned, isOfOtherKey) {
 		return nil, fmt.Errorf("the state does not await a round of beacon key %x, whose holders have attested it", summary.BeaconPublicKey)
 	}
 	return ledger, nil
+}
+
+// CheckFirstReveal rejects the first checkpoint after a signed state unless it is of stateKey, the active key of that state.
+// A replay can replace the key before the reveal, which then says nothing about the state's signers.
+func CheckFirstReveal(stateKey []byte, revealed *apiv1.LedgerCheckpoint) error {
+	if !bytes.Equal(revealed.PublicKey, stateKey) {
+		return fmt.Errorf("round %d is of beacon key %x, and the holders of %x have attested the state before it", revealed.Round, revealed.PublicKey, stateKey)
+	}
+	return nil
 }
