@@ -123,7 +123,7 @@ func (m *model) checkApplied(entry machine.Entry, applied machine.Applied) {
 	} else if applied.Ignored == nil {
 		m.checkBeaconEntry(entry.Message)
 	}
-	m.checkWatchedRecords(applied.Changes)
+	m.checkWatchedRecords(applied.Changes, applied.Events)
 	for _, event := range applied.Events {
 		if settlement := event.GetEpochSettled(); settlement != nil {
 			m.checkSettlement(settlement)

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // watchModel holds each record as a watch last sent it. A record that changes without being reported would differ between
@@ -22,8 +23,16 @@ func newWatchModel() watchModel {
 	return watchModel{map[protocol.RelayID]*apiv1.Relay{}, map[protocol.StreamID]*apiv1.StreamRoute{}, map[protocol.CaseID]*apiv1.Case{}}
 }
 
-func (m *model) checkWatchedRecords(changes state.Changes) {
+func (m *model) checkWatchedRecords(changes state.Changes, events []*apiv1.Event) {
 	ledger := m.reference.GetState()
+	for _, event := range events {
+		// The node key of a removed relay selects nothing, so its watcher's next update replaces the whole view.
+		for _, removed := range event.GetRecordsRemoved().GetRelays() {
+			if ledger.GetRelayIDByNodeKey(identity.PublicKey(removed.NodeKey)) == 0 {
+				delete(m.watch.relays, protocol.RelayID(removed.Id))
+			}
+		}
+	}
 	streamIDs := slices.Clone(changes.Streams)
 	for _, id := range changes.Sponsors {
 		streamIDs = append(streamIDs, ledger.GetStreamIDsOfSponsor(id)...)
