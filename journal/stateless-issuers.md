@@ -42,6 +42,18 @@ releases, isolation, forwarded and late claims, and the other issuers' counts in
 - That 1/n of the room is an issuer's part. An answer lacks what the others have spent since their own, so eight issuers covered 114 tickets of a quota of 75. With 1/(2n − 1) they stay below the capacity of 100.
 - That the limited stages can be left out of a renewal. A relay would then tell a renewed subscriber from a sentinel's sample by the length of the chain.
 
+## Results
+
+`bench-join` on 32 idle cores, with one core for each issuer. [docs/benchmarks.md](../docs/benchmarks.md#separate-devices-join-one-stream) has the commands.
+
+| | Before | After | Target |
+|---|---|---|---|
+| CPU for one join, median of three | 797 µs | 660 µs: 0.83 | 0.7: missed |
+| CPU for a watchlist of 50, median of three | 19.2 ms | 5.5 ms: 0.28 | 0.2: missed |
+| Joins a second, four issuers over one | 1.0 | 2.6, in one run | 3.5: not shown |
+
+The TLS handshake is most of a single join, and two signatures for each stream, the ticket and the right to report, are most of a watchlist.
+
 ## Known costs
 
 - A change of the counter loses the grants that it had not yet reported, until their renewal, and the claims of one of the two counters for that epoch.
