@@ -65,3 +65,14 @@ segment is full. Salvage copies the local files and writes a whole backup file, 
 Its first form was JSON without a checksum. In a fault run a torn one stopped its node at each of 590 starts, and after a restart of all nodes the ledger
 stayed down. A checksum would have made the node fetch its whole history for 30 bytes, or lose it on a ledger of one node. So the segment size is now in the
 file's name, as the marker's version is, and the content is only the cold directory's path, which the node's setting replaces.
+
+## Whose signed state an empty node takes
+
+An independent review broke the start from a signed state three times. The first two repairs tied the state to the beacon key of its time. The third test showed that
+this cannot suffice: former members, or the lone founder of a ledger that has grown, sign an edited state of their own time, and the true history replays on it to the true root.
+
+| Option | Why not |
+|---|---|
+| The signers' key must still be active when the transfer ends | The sender chooses the end. After each change of key an honest sender's state would be fetched and discarded. |
+| Always replay from the genesis | Safe, at about 80 minutes for each month of history. It remains the fallback. |
+| A majority of the node's configured members must have signed (chosen) | The history cannot say who is a member now, and the operator can. An outdated setting costs a replay, or trusts a majority of the members that it lists. |

@@ -133,6 +133,10 @@ func (c *catchUp) UseSignedState(encoded []byte) {
 	if c.own.Header.RecordCount > 0 || signed.UnmarshalVT(encoded) != nil || !signed.KeyChain.GetGenesis().EqualVT(c.config.Genesis) {
 		return
 	}
+	// Former members can sign an edited state of their own time, on which the true history still replays.
+	if proof.CheckStateSigners(signed, c.config.Members) != nil {
+		return
+	}
 	if ledger, err := proof.OpenSignedState(signed); err == nil && ledger.GetRecordCount() > c.ledger.GetRecordCount() {
 		c.ledger, c.unconfirmedKey = ledger, beacon.GetPublicKey(ledger.GetBeaconState())
 	}

@@ -24,6 +24,9 @@ import (
 // Config configures a Machine.
 type Config struct {
 	Genesis *apiv1.Genesis
+	// Members are the operator's list of the present members, and default to those of Genesis. A catch-up starts from a signed
+	// state only if a majority of them has attested it.
+	Members []*apiv1.LedgerMember
 	// Directory holds the history and nothing else.
 	Directory string
 	// FS and Curve default to vfs.Default and BLS12-381.
@@ -61,6 +64,9 @@ var _ replica.StateMachine = (*Machine)(nil)
 func Open(config Config) (*Machine, error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
+	}
+	if len(config.Members) == 0 {
+		config.Members = config.Genesis.GetMembers()
 	}
 	initial, err := machine.New(config.Genesis, config.Curve)
 	if err != nil {

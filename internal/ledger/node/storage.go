@@ -39,6 +39,7 @@ func openStorage(config *Config) (_ *storage, err error) {
 		return nil, err
 	}
 	opened.machine, err = machinestore.Open(machinestore.Config{
+		Members: config.Members,
 		Genesis: config.Genesis, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, historyDirectoryName), Retention: config.Retention,
 	})
 	if err != nil {

@@ -65,10 +65,7 @@ func VerifyStateAttestations(signed *apiv1.SignedState) (*apiv1.StateSummary, er
 	if err != nil {
 		return nil, err
 	}
-	if len(signed.Attestations) == 0 {
-		return nil, errors.New("state has no attestation")
-	}
-	summary, err := DecodeStateSummary(signed.Attestations[0])
+	summary, err := decodeFirstSummary(signed)
 	if err != nil {
 		return nil, err
 	}
@@ -79,16 +76,35 @@ func VerifyStateAttestations(signed *apiv1.SignedState) (*apiv1.StateSummary, er
 	if !key.HasHolders(signed.Holders) {
 		return nil, fmt.Errorf("the state's holders are not those of beacon key %x", key.PublicKey)
 	}
-	scope, signerIDs := attestation.Scope{Network: genesis.GetNetworkID(signed.KeyChain.Genesis), LineageID: summary.LineageId}, map[uint64]bool{}
+	if err := CheckStateSigners(signed, signed.Holders); err != nil {
+		return nil, err
+	}
+	return summary, nil
+}
+
+func decodeFirstSummary(signed *apiv1.SignedState) (*apiv1.StateSummary, error) {
+	if len(signed.Attestations) == 0 {
+		return nil, errors.New("state has no attestation")
+	}
+	return DecodeStateSummary(signed.Attestations[0])
+}
+
+// CheckStateSigners returns an error unless a majority of members has attested the summary of signed.
+func CheckStateSigners(signed *apiv1.SignedState, members []*apiv1.LedgerMember) error {
+	summary, err := decodeFirstSummary(signed)
+	if err != nil {
+		return err
+	}
+	scope, signerIDs := attestation.Scope{Network: genesis.GetNetworkID(signed.KeyChain.GetGenesis()), LineageID: summary.LineageId}, map[uint64]bool{}
 	for _, attested := range signed.Attestations {
-		if bytes.Equal(attested.Body, signed.Attestations[0].Body) && attestation.Verify(signed.Holders, scope, StateKind, attested) == nil {
+		if bytes.Equal(attested.Body, signed.Attestations[0].Body) && attestation.Verify(members, scope, StateKind, attested) == nil {
 			signerIDs[attested.MemberId] = true
 		}
 	}
-	if len(signerIDs) < beacon.GetThreshold(len(signed.Holders)) {
-		return nil, fmt.Errorf("%d of %d members have attested the state of round %d, expected a majority", len(signerIDs), len(signed.Holders), summary.Round)
+	if len(signerIDs) < beacon.GetThreshold(len(members)) {
+		return fmt.Errorf("%d of %d members have attested the state of round %d, expected a majority", len(signerIDs), len(members), summary.Round)
 	}
-	return summary, nil
+	return nil
 }
 
 // OpenSignedState returns the machine at a state that VerifyStateAttestations accepts. Its signers may have been replaced long
