@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -171,12 +173,19 @@ func (r *run) startPublisher(ctx context.Context, s *stream, record *history.Pub
 	return nil
 }
 
+// hasFailedForRestore reports whether the publisher's last output names a restore, which confirms no provisional run.
+func hasFailedForRestore(publisher *cluster.Process) bool {
+	log, _ := os.ReadFile(publisher.GetLogPath()) // An unreadable log excuses nothing.
+	lastLine := log[bytes.LastIndexByte(bytes.TrimSpace(log), '\n')+1:]
+	return bytes.Contains(lastLine, []byte("messages not confirmed: the ledger was restored from a backup"))
+}
+
 // flushPublisher ends the publisher's input, and requires it to confirm every line.
 func (r *run) flushPublisher(ctx context.Context, s *stream) error {
 	s.stopInput()
 	return r.waitUntil(ctx, s.publisher.Name+" exits at the end of its input", recoveryTimeout, func() bool {
 		code, exited := s.publisher.GetExitCode()
-		if exited && code != 0 {
+		if exited && code != 0 && !hasFailedForRestore(s.publisher) {
 			r.reportFailure("crash", "%s exited with code %d before %v", s.publisher.Name, code, r.getElapsed())
 		}
 		s.current.Flushed = exited && code == 0
