@@ -71,7 +71,8 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 - A publisher that closed while its registration above a restore was unanswered recorded a certain end, which hid the runs of the lost history.
 - A resumed subscription that reached no relay before the closure ended without a gap.
 
-The last two showed in 3 of 240,000 histories.
+The last two showed in 3 of 240,000 histories. After their fixes 600,000 further ones had no violation. The checker finds 15 planted bugs, but
+not a relay that omits a subscriber's cursor, which a test of `test/datapath` covers.
 
 ## Options
 
