@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +24,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // cutOffIssuer restarts an issuer with the present routes in its cache, and without a connection to the ledger.
@@ -48,6 +50,27 @@ func (n *sponsorNetwork) waitForGrant(session *issuerclient.Session, condition f
 		grant, err := session.RequestGrant(n.NewContext(), n.newToken(time.Hour, 0))
 		return err == nil && condition(grant.Route)
 	})
+}
+
+func TestSessionWithOnlyStaleGrantsFollowsItsNameToTheOpenStream(t *testing.T) {
+	n := startSponsorNetwork(t)
+	n.cutOffIssuer(1)
+	n.stopIssuer[0]()
+	n.Submit(n.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(n.stream)}))
+	reopened := n.AddStream(n.sponsor, &apiv1.StreamSettings{Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 3, PayPerEpoch: 900, DeadlineMs: 5000})
+	session, token := n.pool.NewSession(n.addresses[1], n.sponsor.Key.Public(), "quotes", identity.GenerateKey()), n.newToken(time.Hour, 0)
+	require.True(t, n.requireGrant(session, token).GetStale())
+
+	n.startIssuer(0, t.TempDir())
+	var violation error
+	n.WaitUntil("the session learns of the closure", func() bool {
+		grant, err := session.RequestGrant(n.NewContext(), token)
+		if errors.Is(err, issuerclient.ErrUnknownStream) {
+			violation = fmt.Errorf("the session ends while its name is open: %w", err)
+		}
+		return violation != nil || grant.GetRoute().GetStreamId() == uint32(reopened)
+	})
+	expectedfailure.Require(t, "stale-grant-binds-closed-stream", violation, "ends while its name is open")
 }
 
 func TestSessionFollowsTheCurrentIssuerBesideAStaleOne(t *testing.T) {
