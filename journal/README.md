@@ -117,6 +117,7 @@ is the design on paper that preceded the code.
 | | [unlisted-adversaries](unlisted-adversaries.md) | Droppers and cartel tactics devised from the manual alone |
 | | [trial-cost](trial-cost.md) | The processor time of the trials |
 | | [first-release-figures](first-release-figures.md) | The benchmarks of version 1 |
+| | [rules-3-figures](rules-3-figures.md) | The audit's trials before the counting juries |
 | | [version-2-costs](version-2-costs.md) | What version 2 cost in speed and memory |
 | | [delivery-check](delivery-check.md) | What the delivery fixes cost, and their checks under load |
 | | [changed-tests-review](changed-tests-review.md) | An independent review of every test that changed with the fixes |

@@ -8,7 +8,7 @@ Known issue (Droppers): A relay that drops in rare periods, or only for some sub
 [unlisted-adversaries](../unlisted-adversaries.md).
 
 **Symptom.** Five of 100 relays skip the batches of subscriptions older than 120 s, for 15% of every 900 s. Four or five
-stayed beyond three epochs, in four seeds. At full scale, loss that is confined to bursts, busy streams, a few
+stayed beyond three epochs, in four seeds. At full scale in the second release, loss that is confined to bursts, busy streams, a few
 subscribers or old subscriptions was ejected in 98.1% to 98.95% of trials, where 99% is promised.
 
 **Cause.** Reports start the samples, and time lowers the suspicion. A sample must first age before it can see this

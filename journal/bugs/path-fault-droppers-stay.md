@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic often outlasts three epochs, below 600 relays or 20 million deliveries an epoch, or when many drop at once.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 12% of them at full scale, 42% with ten at once among 600 relays, and more in smaller networks or with more at once.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 

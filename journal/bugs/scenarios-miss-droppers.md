@@ -6,7 +6,20 @@ Known issue (Droppers): Sixteen shipped scenarios and `make trials` miss some dr
 
 **Found by.** Runs of the shipped scenarios under the strict judges.
 
-**Symptom.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
+**Symptom.** Under rules 4, eight runs of each in virtual time with seed 9 ejected no honest relay, and kept audit messages to 0.82%:
+
+| scenario | droppers with their outcome |
+|---|---|
+| `droppers`; recognizing relays | 76; 72 of 80 |
+| `droppers-without-sentinel` | 24 of 32 |
+| `evasive-droppers`; recognizing relays | 70; 61 of 80 |
+| `silent-droppers`; recognizing relays | 14; 38 of 64 |
+| `unavailable-relays`; recognizing relays | 16; 15 of 80 |
+| `unlisted` | 45 of 80 |
+| `nearly-idle`, `no-receipts`, `no-subscribers` | 21, 22 and 24 of 24 |
+| `tiny-bursts`, `sparse`, `small-network` | 4, 4 and 16 of 24 |
+
+**Under rules 3.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
 whose run ended before their deadline, or whose loss stayed under 10%. No run ejected an honest relay.
 
 | scenario | droppers with their outcome | audit messages | mostly missed |
@@ -40,7 +53,7 @@ honest relay. Of those, 34 are rows of droppers in the mixed experiments, withou
 At 7b5df67c four scenarios and the demo ran once on real processes, and ejected no honest relay. The demo, `honest-shared-outage` and `honest-restarts` passed. `ledger-faults`
 [exceeded the audit's share](backlog-samples-exceed-audit-budget.md). So did `reference`, which also [missed two droppers](slow-handshakes-hide-periodic-silence.md).
 
-At 6c6c516c, 27 of the 47 experiments ran at full scale with `--seed 20270109`, and ejected no honest relay. [Guarantees](../../docs/guarantees.md) has their figures. In `load-change-mixed` 698 of 900
+At 6c6c516c, 27 of the 47 experiments ran at full scale with `--seed 20270109`, and ejected no honest relay. [rules-3-figures](../rules-3-figures.md) has their figures. In `load-change-mixed` 698 of 900
 droppers had their outcome, and in `nearly-idle-mixed` 757, with none of 36 `burst_only`. The `mixed-*`, `cartel-*` and `unlisted*` experiments, and three without a sentinel, did not run.
 
 The changes for [seats with few samples](jury-cannot-afford-fast-stream.md) and [failed lookups](fixed/periodic-failed-lookups-shield-dropper.md) did not improve these
@@ -60,11 +73,11 @@ reached their deadline. No run ejected an honest relay.
 | `silent-droppers` | 0 of 41, 0 of 37 | 0.83%, 0.83% |
 | `honest-outages` | | 0.73%, 0.71% |
 
-All of the above is under rules 3. With [counting juries](../counting-jury.md), eight runs of each of 16 scenarios with seed 9 gave 522 outcomes, against 532.
-`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which leave a follow-up jury little time.
+The first table, with [counting juries](../counting-jury.md), has 522 outcomes. Rules 3 have 532 with the same seed.
+`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which [leave a follow-up jury little time](short-epochs-hide-partial-downtime.md).
 
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
 [confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried.
 
 **Test.** `TestScenariosThatMissDroppers` in internal/sim/trials, an expected failure for each scenario of the table and for
-`droppers-without-sentinel`. The misses of `demo-without-sentinel` are too rare for its 48 seeds.
+`droppers-without-sentinel`. `demo-without-sentinel` has [its own](peers-flag-dropper-late.md).

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -230,4 +231,25 @@ func TestOpenBugs(t *testing.T) {
 			expectedfailure.Require(t, test.name, test.checkPromise(runSmallNetwork(t, test.adjust)), test.expectedPattern)
 		})
 	}
+}
+
+// A small network misses some droppers for other causes, so only those whose case became one of downtime count.
+func TestRestartDoesNotDelayAnEjectionForSkips(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < maxScenarioSeeds && violation == nil; seed++ {
+		result := runSmallNetwork(t, func(config *world.Config) {
+			removeSentinel(config)
+			config.Seed, config.EndsAtLastEjection = seed, true
+			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyRandom, 0.11, scenario.SelectAny, 3), scenario.VariantSkip)
+			config.Scenario.Churn.RestartPerEpoch, config.Scenario.Churn.RestartDowntimeS = 0.5, 30
+		})
+		for _, dropper := range result.Droppers {
+			hasFollowUp := slices.ContainsFunc(dropper.History, func(line string) bool { return strings.Contains(line, "FOLLOW_UP_JURY") })
+			if hasFollowUp && !isEjectedWithin(dropper, promiseWindow) {
+				violation = fmt.Errorf("with seed %d, relay %d got a follow-up jury and no ejection for its skips", seed, dropper.RelayID)
+			}
+		}
+	}
+	expectedfailure.Require(t, "jury-takes-skips-for-downtime", violation, "no ejection for its skips")
 }

@@ -64,6 +64,12 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 
 func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
 	t.Parallel()
+	err := checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), maxScenarioSeeds, 0)
+	expectedfailure.Require(t, "peers-flag-dropper-late", err, `"random 10%" missed its outcome`)
+}
+
+func TestDemoWithoutASentinelMissesAtMostOnePercent(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), 100, 3)) // P3 allows 1% of its 300 trials.
 }
 
@@ -73,4 +79,42 @@ func TestPeriodicSilenceIsEjectedDespiteSlowHandshakes(t *testing.T) {
 	run := loadShippedScenario(t, "reference")
 	run.Network.SiteRTTMs = 600
 	expectedfailure.Require(t, "slow-handshakes-hide-periodic-silence", checkScenarioDroppers(t, run, maxScenarioSeeds, 0), `"on_off 20%" missed its outcome`)
+}
+
+// checkDeclaredGaps runs one relay that declares gaps in a tenth of its deliveries, and serves peers and jurors perfectly.
+func checkDeclaredGaps(t *testing.T, epochLength scenario.Seconds) error {
+	t.Helper()
+	run := loadShippedScenario(t, "adversaries/unavailable-relays-recognizing-relays")
+	run.Droppers = slices.DeleteFunc(run.Droppers, func(dropper scenario.Dropper) bool { return dropper.Strategy != scenario.StrategyDeclaredGaps })
+	run.Run.EpochS, run.Run.DurationS = epochLength, (adversary.PromiseEpochCount+1)*epochLength
+	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: 1, EndsAtLastEjection: true})
+	require.NoError(t, err)
+	require.Len(t, result.Droppers, 1)
+	if dropper := result.Droppers[0]; !isEjectedWithin(dropper, adversary.PromiseEpochCount*epochLength.Duration()) {
+		return fmt.Errorf("relay %d was not ejected within three epochs: %q", dropper.RelayID, dropper.History)
+	}
+	return nil
+}
+
+func TestDeclaredGapsAreEjectedInShortEpochs(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkDeclaredGaps(t, 80))
+	expectedfailure.Require(t, "short-epochs-hide-partial-downtime", checkDeclaredGaps(t, 40), "not ejected within three epochs.*FOLLOW_UP_JURY")
+}
+
+func TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit(t *testing.T) {
+	t.Parallel()
+	run, err := scenario.Load(filepath.Join("workloads", "pilot.toml"))
+	require.NoError(t, err)
+	run.Relays.Count, run.Sponsors.Sentinel = 10, false
+	run.Droppers = setVariant(newDroppers(scenario.StrategySubscriberSelective, 1, scenario.SelectAny, 1), scenario.VariantSilence)
+	run.Droppers[0].StartMinS, run.Droppers[0].StartMaxS = 390, 420
+	traffic := world.NewTraffic(run)
+	var violation error
+	for seed := uint64(0); seed < maxScenarioSeeds && violation == nil; seed++ {
+		result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: traffic, Seed: seed})
+		require.NoError(t, err)
+		violation = checkAuditShare(result)
+	}
+	expectedfailure.Require(t, "small-network-exceeds-audit-limit", violation, "audit messages were")
 }
