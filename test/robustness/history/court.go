@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -136,14 +137,43 @@ func (h *History) listOutages(relayID uint32) (outages []RelayOutage) {
 			continue
 		}
 		if outage.HasOldDisk {
-			if read, found := h.findReadAfterReturn(outage); found {
-				// The relay's delay between attempts grows with the time for which the ledger has not answered.
-				outage.End = read.End + min(read.End-outage.End, maxLedgerBackoff)
-			}
+			outage.End = h.findLedgerContact(outage)
 		}
 		outages = append(outages, outage)
 	}
 	return outages
+}
+
+// findLedgerContact returns when a relay that returned with an old disk must have read the ledger.
+func (h *History) findLedgerContact(outage RelayOutage) time.Duration {
+	returnedAt := outage.End
+	for {
+		read, found := h.findReadAfterReturn(outage)
+		if !found {
+			return outage.End
+		}
+		// The relay's delay between attempts grows with the time for which the ledger has not answered.
+		backoff := Interval{read.End, read.End + min(read.End-returnedAt, maxLedgerBackoff)}
+		restartedAt, isInterrupted := h.findRestartOfNodes(outage.MaxKnownNodeID, backoff)
+		if !isInterrupted {
+			return backoff.End
+		}
+		outage.End = restartedAt
+	}
+}
+
+// findRestartOfNodes returns when the last of the ledger nodes 1 to maxNodeID restarted on an old disk, if all did so in period.
+func (h *History) findRestartOfNodes(maxNodeID uint64, period Interval) (restartedAt time.Duration, found bool) {
+	for id := range maxNodeID {
+		index := slices.IndexFunc(h.Faults, func(fault Fault) bool {
+			return fault.Kind == "ledger old disk" && fault.Target == fmt.Sprintf("ledger-%d", id+1) && period.Start < fault.Start && fault.Start <= period.End
+		})
+		if index < 0 {
+			return 0, false
+		}
+		restartedAt = max(restartedAt, h.Faults[index].End)
+	}
+	return restartedAt, maxNodeID > 0
 }
 
 // hasOutage reports whether the relay was down at some time in period.
