@@ -56,7 +56,7 @@ A relay sends keepalives to five nodes instead of three.
 | The same at a load average of up to 386 | Violations, with a ratio of about 0.95: the restarted publisher's reports lack 8 or 9 s for a stop of 2 s. The other publisher's were complete |
 | Robustness, `second_upgrade`, seed 1003, 20 faults | No violation |
 | Robustness, `plain`, seed 11, 50 faults with outages and restores | One finding, the publisher's redial above; not repeated after the check was changed |
-| Robustness, `growth`, seed 21, 30 faults with clock steps, clones and restores, at a load average of 90 to 190 | No finding on paid time. Two others: a deduction of 9 that [the check wrongly refused](bugs/fixed/checker-ends-old-disk-outage-early.md); and, not traced, two publishers exited with 1 at a restart, for messages that a restore had left unconfirmed |
+| Robustness, `growth`, seed 21, 30 faults with clock steps, clones and restores, at a load average of 90 to 190 | No finding on paid time. Two others: a deduction of 9 that [the check wrongly refused](bugs/fixed/checker-ends-old-disk-outage-early.md); and two publishers that exited with 1 for messages that a restore had left unconfirmed, [as documented](../docs/publisher.md#without-the-ledger) |
 
 The episodes `salvage` and `corruption`, the scenario `upgrade` and the planted bugs of `make robustness-mutations` were not run against this rule.
 
