@@ -61,8 +61,8 @@ func TestGapDecidesTheExitCodeOfSubscribe(t *testing.T) {
 			output = func() { mustRun("", "stream", "close", "quotes") }
 		}
 		var errorOutput bytes.Buffer
-		// No relay retains the successor of sequence 1.
-		exitCode := cli.Run(ctx, []string{"subscribe", "quotes", "--after", "1", configFlag}, cli.Streams{Output: output, Error: &errorOutput})
+		// No relay retains the rest of the run of generation 1, whose first sequence number this is.
+		exitCode := cli.Run(ctx, []string{"subscribe", "quotes", "--after", "67108864", configFlag}, cli.Streams{Output: output, Error: &errorOutput})
 		interrupt()
 		require.Contains(t, errorOutput.String(), "gap in the stream", ending)
 		require.Equal(t, 1, exitCode, ending)
