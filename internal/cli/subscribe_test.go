@@ -61,7 +61,7 @@ func TestGapDecidesTheExitCodeOfSubscribe(t *testing.T) {
 			output = func() { mustRun("", "stream", "close", "quotes") }
 		}
 		var errorOutput bytes.Buffer
-		// No relay retains the rest of the run of generation 1, whose first sequence number this is.
+		// 2^26 is in generation 1, of which no relay retains a message.
 		exitCode := cli.Run(ctx, []string{"subscribe", "quotes", "--after", "67108864", configFlag}, cli.Streams{Output: output, Error: &errorOutput})
 		interrupt()
 		require.Contains(t, errorOutput.String(), "gap in the stream", ending)
