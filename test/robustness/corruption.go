@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,6 +16,9 @@ import (
 
 // oldRecordCount records exist once a network is set up.
 const oldRecordCount = 40
+
+// damagedBlockStride separates the damaged blocks of different nodes, so that each record keeps an intact copy.
+const damagedBlockStride = 8
 
 // corruptOldHistory flips a bit of an old record on every node, and of the offsets and hashes on some. In a third of the
 // draws it is the same record everywhere, which needs `ledger repair`.
@@ -33,50 +37,67 @@ func (l *ledgerInjector) corruptOldHistory(ctx context.Context, nodes []*ledgerN
 		if isSameRecord {
 			recordIndexes[index] = recordIndexes[0]
 		}
-		directory := filepath.Join(node.DataDirectory, "history")
-		offsets, err := os.ReadFile(filepath.Join(directory, "offsets"))
-		if err != nil || len(offsets) <= 8*oldRecordCount {
-			return errors.Join(err, fmt.Errorf("%s has %d records, expected over %d", node.Name, len(offsets)/8, oldRecordCount))
+		nodeDamages, err := l.damageRecord(node, int64(recordIndexes[index]))
+		if err != nil {
+			return fmt.Errorf("damage the history of %s: %w", node.Name, err)
 		}
-		start, end := binary.BigEndian.Uint64(offsets[8*recordIndexes[index]:]), binary.BigEndian.Uint64(offsets[8*recordIndexes[index]+8:])
-		damages = append(damages, history.Damage{Path: filepath.Join(directory, "records"), Offset: int64(start + l.random.Uint64N(end-start))})
-		if name := drawElement(l.random, []string{"", "", "offsets", "hashes"}); name != "" {
-			damages = append(damages, history.Damage{Path: filepath.Join(directory, name), Offset: l.random.Int64N(8 * oldRecordCount)})
-		}
-	}
-	var err error
-	for index := range damages {
-		if damages[index].Original, err = flipBits(damages[index], 1<<l.random.IntN(8)); err != nil {
-			return err
-		}
+		damages = append(damages, nodeDamages...)
 	}
 	l.sleepBetween(ctx, 0, 2)
 	// A node scrubs after each start.
 	l.killNodes(nodes)
+	var err error
 	if isSameRecord {
 		err = l.runLedgerCommand("ledger", "repair", export, "--data-directory", drawElement(l.random, nodes).DataDirectory)
 	}
 	err = errors.Join(err, l.restartNodes(nodes, 0), l.waitForScrubs(ctx))
 	for _, damage := range damages {
 		var readErr error
-		damage.Final, readErr = flipBits(damage, 0)
+		damage.Final, readErr = retryAfterCompaction(func() (uint32, error) { return computeChecksum(damage) })
 		appendRecord(l.run, &l.history.Damages, damage)
 		err = errors.Join(err, readErr)
 	}
 	return err
 }
 
-// flipBits returns the byte at damage's location, and then inverts the bits of mask in place.
-func flipBits(damage history.Damage, mask byte) (byte, error) {
-	file, err := os.OpenFile(damage.Path, os.O_RDWR, 0)
+// damageRecord damages the record at recordIndex. A flipped bit in a compressed segment destroys a whole block, so there
+// recordIndex selects a block instead.
+func (l *ledgerInjector) damageRecord(node *ledgerNode, recordIndex int64) (damages []history.Damage, _ error) {
+	getPath := func(name string) string { return filepath.Join(node.DataDirectory, "history", name) }
+	bounds, err := readHistoryRange(getPath("offsets"), 8*recordIndex, 16)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	var value [1]byte
-	if _, err = file.ReadAt(value[:], damage.Offset); err == nil && mask != 0 {
-		_, err = file.WriteAt([]byte{value[0] ^ mask}, damage.Offset)
+	start, end := int64(binary.BigEndian.Uint64(bounds)), int64(binary.BigEndian.Uint64(bounds[8:]))
+	names, offset := []string{"records"}, start+l.random.Int64N(end-start)
+	if name := drawElement(l.random, []string{"", "", "offsets", "hashes"}); name != "" {
+		names = append(names, name)
 	}
-	return value[0], errors.Join(err, file.Close())
+	for _, name := range names {
+		damage, err := retryAfterCompaction(func() (history.Damage, error) {
+			if name != "records" {
+				offset = l.random.Int64N(8 * oldRecordCount)
+			} else if _, isCompressed := findFirstSegment(getPath(name)); isCompressed {
+				offset = recordIndex * damagedBlockStride * blockBytes
+			}
+			return damageHistoryFile(getPath(name), offset, l.random)
+		})
+		if err != nil {
+			return nil, err
+		}
+		l.logProgress("damaged in %s: %d bytes at offset %d of %s", node.Name, damage.Length, damage.Offset, name)
+		damages = append(damages, damage)
+	}
+	return damages, nil
+}
+
+// retryAfterCompaction repeats access once if its file was gone: a running node replaces a plain segment with a compressed one.
+func retryAfterCompaction[Result any](access func() (Result, error)) (Result, error) {
+	result, err := access()
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) {
+		return access()
+	}
+	return result, err
 }
 
 var completedScrubPattern = regexp.MustCompile(`(?m)^streamjury_ledger_history_scrubs_total [1-9]`)

@@ -36,7 +36,8 @@ func checkRestores(h *History, report reportFunc) {
 func checkRepairs(h *History, report reportFunc) {
 	for _, damage := range h.Damages {
 		if damage.Final != damage.Original {
-			report("byte %d of %s is %#x after a scrub, expected %#x", damage.Offset, damage.Path, damage.Final, damage.Original)
+			report("%d bytes at offset %d of %s have CRC-32 %#x after a scrub, expected %#x",
+				damage.Length, damage.Offset, damage.Path, damage.Final, damage.Original)
 		}
 	}
 }

@@ -230,9 +230,11 @@ type Restore struct {
 
 // Damage is one flipped bit in a node's old history.
 type Damage struct {
-	Path            string
-	Offset          int64
-	Original, Final byte
+	Path string
+	// Offset and Length give the plain bytes that the bit affects: one, or a block of a compressed segment.
+	Offset, Length int64
+	// Original and Final are the CRC-32 of those bytes before the damage and after a scrub.
+	Original, Final uint32
 }
 
 // ClockStep is a period in which the wall clocks of some ledger nodes were wrong by Offset.
