@@ -1,18 +1,26 @@
 package ledgersim
 
 import (
+	"errors"
 	"flag"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
-var mutationsFlag = flag.Bool("mutations", false, "build the simulation with each planted bug, and require a seed to catch it")
+var (
+	mutationsFlag      = flag.Bool("mutations", false, "build the simulation with each planted bug, and require a seed to catch it")
+	expectedChecksFlag = flag.String("expected-checks", "", "pattern of the checks of which TestSomeSeedViolatesExpectedCheck requires a violation")
+)
+
+const mutationSeedCount = 1000
 
 // mutation is a bug that a build overlay plants in one production file, which itself stays unchanged.
 type mutation struct {
@@ -147,17 +155,39 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 			if !*mutationsFlag {
 				return
 			}
-			output := runSeedsWithOverlay(t, overlayPath)
-			violation := regexp.MustCompile(`seed \d+ violates (.*?) at .*`).FindStringSubmatch(output)
-			require.NotNil(t, violation, "no seed caught the bug:\n%s", output)
-			require.Regexp(t, "^("+planted.expectedChecks+")$", violation[1], violation[0])
-			t.Log(violation[0])
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", ".", "-count=1", "-v", "-timeout=0",
+				"-run", "^TestSomeSeedViolatesExpectedCheck$", "-expected-checks", planted.expectedChecks).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			violation := regexp.MustCompile(`caught: (seed \d+ violates .*)`).FindSubmatch(output)
+			require.NotNil(t, violation, "%s", output)
+			t.Logf("%s", violation[1])
 		})
 	}
 }
 
-func runSeedsWithOverlay(t *testing.T, overlayPath string) (output string) {
-	// The exit status is 1 both for a violation and for a build error, so the output decides.
-	combined, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", ".", "-run", "^TestSeeds$", "-seed-count=1000").CombinedOutput()
-	return string(combined)
+// TestSomeSeedViolatesExpectedCheck runs in a build with a planted bug. A seed stops at its first violation, which may
+// be that of another check, so the search continues past such seeds.
+func TestSomeSeedViolatesExpectedCheck(t *testing.T) {
+	if *expectedChecksFlag == "" {
+		t.Skip("TestSimulationCatchesPlantedBugs runs this test with -expected-checks")
+	}
+	expectedChecks := regexp.MustCompile("^(" + *expectedChecksFlag + ")$")
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := uint64(1); seed <= mutationSeedCount && ctx.Err() == nil; seed++ {
+		group.Go(func() error {
+			var violation *Violation
+			if _, err := Run(seed, Options{}); !errors.As(err, &violation) {
+				return nil
+			}
+			if expectedChecks.MatchString(violation.Check) {
+				return violation
+			}
+			t.Logf("seed %d fails the unexpected check %q", seed, violation.Check)
+			return nil
+		})
+	}
+	violation := group.Wait()
+	require.Error(t, violation, "none of %d seeds violates a check that matches %s", mutationSeedCount, expectedChecks)
+	t.Log("caught:", violation)
 }
