@@ -45,9 +45,10 @@ type Config struct {
 	// PreferredNode is tried first. By default a random node is, which spreads clients evenly.
 	PreferredNode ReplicaID
 	// AttemptTimeout is how long one node may take before the next is tried. It doubles after every node has
-	// failed, and a query then continues while its response keeps arriving. The default is 3 s.
+	// failed, and a query then continues while its response keeps arriving. The default is 3 s. On Linux, a connection
+	// also ends when the node's host acknowledges no packet for this time, or for 3 s if that is longer.
 	AttemptTimeout time.Duration
-	// Dial opens every TCP connection. The default is net.Dialer.
+	// Dial opens every TCP connection. The default is net.Dialer. The limit on unacknowledged packets needs a syscall.Conn.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Now dates keepalives and the expiry of transactions. The default is time.Now.
 	Now func() time.Time

@@ -53,6 +53,8 @@ type nodePool struct {
 	history        *seenHistory
 	now            func() time.Time
 	trustedMembers []*apiv1.LedgerMember
+	// ackTimeout is at least the default attempt timeout: unlike an attempt's timeout, it does not grow on a slow link.
+	ackTimeout time.Duration
 
 	mutex sync.Mutex
 	// nodes[0] is the node in use, and nodes[1] confirms its answers.
@@ -67,8 +69,8 @@ type nodePool struct {
 func newNodePool(lifetime context.Context, config Config, certificates []tls.Certificate) *nodePool {
 	return &nodePool{
 		lifetime: lifetime, dial: transport.ResolveDial(config.Dial), certificates: certificates, now: config.Now,
-		trustedMembers: listTrustedMembers(config.Members),
-		history:        newSeenHistory(cmp.Or(config.Logger, slog.Default())), refreshAt: time.Now().Add(memberRefreshInterval),
+		trustedMembers: listTrustedMembers(config.Members), ackTimeout: max(config.AttemptTimeout, defaultAttemptTimeout),
+		history: newSeenHistory(cmp.Or(config.Logger, slog.Default())), refreshAt: time.Now().Add(memberRefreshInterval),
 	}
 }
 
@@ -80,6 +82,7 @@ func (p *nodePool) dialWithTimeout(ctx context.Context, network, address string)
 	if err != nil {
 		return nil, err
 	}
+	transport.SetACKTimeout(socket, p.ackTimeout)
 	return pooledSocket{socket, context.AfterFunc(p.lifetime, func() { _ = socket.Close() })}, nil
 }
 
