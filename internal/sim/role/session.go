@@ -68,6 +68,7 @@ func (s *session) runSession(ctx context.Context) {
 		return
 	}
 	defer subscription.Close()
+	establishedAt, gapCount := host.timeline.GetElapsed(), 0
 	s.lastID.Second = firstSetupSecond - 1
 	for ctx.Err() == nil && (s.missingCount.Load() > 0 || host.timeline.GetElapsed() < s.period.End) {
 		if s.planned.IsSlow && s.waitForNextRead(ctx) != nil {
@@ -75,6 +76,7 @@ func (s *session) runSession(ctx context.Context) {
 		}
 		message, err := subscription.Next(ctx)
 		if _, isGap := errors.AsType[*subscriber.GapError](err); isGap {
+			gapCount++
 			host.logger.Info("a subscription reports a gap", "stream", s.stream.GetName(), "slow", s.planned.IsSlow, "at", host.timeline.GetElapsed(), "error", err)
 			continue
 		}
@@ -92,7 +94,8 @@ func (s *session) runSession(ctx context.Context) {
 	if missingCount := s.missingCount.Load(); missingCount > 0 && host.timeline.GetElapsed() >= s.period.End {
 		host.logger.Warn("a subscription ended without messages that it was owed", "stream", s.stream.GetName(), "missing_count", missingCount,
 			"site", s.site, "publisher_site", host.plan.GetPublisher(s.stream.Index).Site, "first_second", s.obligation.firstSecond,
-			"end_second", s.obligation.endSecond, "first_message", s.firstID, "last_message", s.lastID, "last_relay", s.lastRelay, "stats", subscription.GetStats())
+			"end_second", s.obligation.endSecond, "first_message", s.firstID, "last_message", s.lastID, "last_relay", s.lastRelay, "stats", subscription.GetStats(),
+			"status", subscription.GetStatus(), "gap_count", gapCount, "established_at", establishedAt, "last_arrival_at", s.lastArrivalAt, "ended_at", host.timeline.GetElapsed())
 	}
 }
 
