@@ -60,7 +60,7 @@ func (p *poller) attach(secured *TLSConn, handler Handler) error {
 	}
 	_ = secured.accepted.Close() // The duplicate keeps the socket open.
 	k := &pollSocket{poller: p, secured: secured.Conn, descriptor: int32(descriptor), transport: secured.transport, handler: handler, quota: secured.accepted.Quota}
-	*k.transport = memoryTransport{output: &p.outputBuffer}
+	k.transport.detachSocket(&p.outputBuffer)
 	p.loop.mutex.Lock()
 	defer p.loop.mutex.Unlock()
 	if err := k.watchEvents(unix.EPOLL_CTL_ADD, unix.EPOLLIN); err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
+	"sync/atomic"
 )
 
 // errInputExhausted is a timeout, the one kind of error after which a tls.Conn can be read again.
@@ -20,6 +21,7 @@ type TLSConn struct {
 // NewTLSConn is tls.Server for a TCP connection that will be passed to Loop.Attach.
 func NewTLSConn(accepted MeteredConn, config *tls.Config) *TLSConn {
 	transport := &memoryTransport{Conn: accepted}
+	transport.closable.Store(&accepted)
 	return &TLSConn{Conn: tls.Server(transport, config), accepted: accepted, transport: transport}
 }
 
@@ -32,6 +34,22 @@ type memoryTransport struct {
 	output *[]byte
 	input  []byte
 	net.Conn
+	// closable is Conn for Close, which a handshake's timer may call from its own goroutine at any time.
+	closable atomic.Pointer[MeteredConn]
+}
+
+// detachSocket releases Conn, and sends all further records to output.
+func (t *memoryTransport) detachSocket(output *[]byte) {
+	t.closable.Store(nil)
+	t.output, t.Conn = output, nil
+}
+
+// Close does nothing after detachSocket, because the poller then owns the socket.
+func (t *memoryTransport) Close() error {
+	if socket := t.closable.Load(); socket != nil {
+		return socket.Close()
+	}
+	return nil
 }
 
 func (t *memoryTransport) Read(buffer []byte) (int, error) {
