@@ -94,7 +94,7 @@ but far less often than the 97% that was the aim. At full scale `mixed-60` fell 
   span too much of the epoch to leave a follow-up window. At 600 s, 9 of 9 `declared_gaps` droppers are ejected.
 - **Without a sentinel, skips take longer.** At full scale 178 of 180 random droppers were ejected in time, against 1,020 of 1,020: a jury can [take skips for downtime](bugs/jury-takes-skips-for-downtime.md).
 - **Real processes, on an overloaded machine.** The demo passes. `honest-outages` and `honest-partitions` ran once each, and ejected nobody, but both exit with 1.
-  The first missed 1 of 7.2 million messages. The second also missed messages, spent 1.19% on audits, and paid one relay 94%.
+  The first [missed](bugs/overload-misses-messages.md) 1 of 7.2 million messages. The second also missed messages, spent 1.19% on audits, and paid one relay 94%.
 - **Not built:** one prepaid budget for all audit messages, which would make P4 hold by construction; and a cheap first sign of partial silence without a sentinel.
 
 ## What it deletes
