@@ -80,6 +80,21 @@ My first planted clone bug sent generation 0 and ran for minutes uncaught. The s
 that a node has recovered, so it never injected a clone. An old release is only a declared version here; `test/upgrade`
 runs the real one.
 
+## The first failing seed may stop at another check
+
+Under rules 4, two planted bugs first tripped `no unexpected error` and `liveness`, which are not their expected checks.
+Wider patterns would accept any failure as a catch. The test instead continues through the same 1,000 seeds until one
+violates an expected check; seeds 11 and 14 did.
+
+At 41cecce4, 27 of the 29 planted bugs were caught, the last at seed 77. **`make ledger-mutations` fails** because of the other two:
+
+| Planted bug | Simulation | Scripted test that fails with it |
+|---|---|---|
+| Stale node votes twice in a term | No violation of any check in 1,000 seeds. It was always rare: seeds 559 and 582 above | `TestForgottenVoteIsNotCastAgain` |
+| Ledger follows a step of all clocks | Not caught when stopped after 7 minutes on 3 cores of a loaded machine. Not traced: a seed may hang, or another limit may mask the bug | `TestForwardStepOfTheClockIsSpreadOverTime` |
+
+The first needs a targeted fault, such as two candidates in one term around a voter's disk loss, rather than more seeds.
+
 ## Faults and checks
 
 | | |
