@@ -42,8 +42,15 @@ func (s *Stream) recordRelayRun(now time.Time, feed *feed, state *apiv1.StreamAc
 // isBlockedWithoutLedger reports whether the relay follows a provisional run that has ended or stalled, above this one.
 func (s *Stream) isBlockedWithoutLedger(feed *feed) bool {
 	generation := feed.proof.GetRun().Generation
-	return s.run.hasLedgerFailed && s.phase == phaseRunning && (feed.proof.Type == wire.TypeRunEnd || feed.isRunStalled) &&
+	return s.run.hasLedgerFailed && s.phase == phaseRunning && (feed.proof.Type == wire.TypeRunEnd || feed.isRunStalled && s.isLaterRunSilent()) &&
 		generation >= s.getGeneration() && generation <= wire.GetMaxGeneration(s.config.GetNetworkTime())
+}
+
+// isLaterRunSilent reports whether most of the relays that follow a later run hear nothing from it. One relay's report is
+// no proof: it may have been paused, or may lie.
+func (s *Stream) isLaterRunSilent() bool {
+	followsLaterRun := func(feed *feed) bool { return feed.proof.GetRun().Generation >= s.getGeneration() }
+	return 2*s.countFeeds(func(feed *feed) bool { return followsLaterRun(feed) && feed.isRunStalled }) > s.countFeeds(followsLaterRun)
 }
 
 func (s *Stream) recordProof(feed *feed, proof wire.HeadProof) error {

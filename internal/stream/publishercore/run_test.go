@@ -102,6 +102,24 @@ func TestStreamFlowsAgainAfterAShortProvisionalRunInAnOutage(t *testing.T) {
 	require.NoError(t, running.flushMessages())
 }
 
+func TestOnlyMostRelaysShowThatAProvisionalStandbyIsSilent(t *testing.T) {
+	w := newWorld(t)
+	running := w.startPublisher()
+	running.isCutOffFromLedger = true
+	w.advanceTime(time.Second)
+	standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	standby.isCutOffFromLedger = true
+	standby.publishAll("a")
+	w.advanceTime(wire.GetHeartbeatInterval(epochLength) + time.Second)
+	for index := range 3 {
+		require.Less(t, running.getGeneration(), standby.getGeneration(), "after %d reports", index)
+		ack := w.relays[index].newAck()
+		ack.Stalled = true
+		require.NoError(t, running.HandleAck(w.now, getRelayID(index), ack))
+	}
+	require.Greater(t, running.getGeneration(), standby.getGeneration())
+}
+
 func TestEndIsUncertainWhileARegistrationAboveARestoreIsUnanswered(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
