@@ -19,5 +19,8 @@ No subscription passed an owed message without a gap. The last three runs also c
 Most that lacked their last messages had the status "no relay accepts the subscription". Those that were inspected with the status "live" were still receiving, or had the messages queued.
 The last two runs also had [relay crashes](fixed/late-handshake-timer-crashes-relay.md).
 
-**Not settled.** No run had a quiet machine, so these runs do not show that the scenarios pass on wire 3, or that recovery is as fast as before. The single missed message was not traced.
+With that fix, at a load average of 105 to 192, the full scenarios missed 1,416 and 346 messages, none between two that arrived. Their audit traffic reached 1.17% and 1.37%.
+The ten subscriptions that were inspected lacked their last messages, and had no gap. Two of them lacked a single message.
+
+**Not settled.** No run had a quiet machine, so these runs do not show that the scenarios pass on wire 3, or that recovery is as fast as before. The original single missed message was not traced.
 The gaps were "no reachable relay retains the messages"; whether a relay that had them was only too slow to answer was not traced.

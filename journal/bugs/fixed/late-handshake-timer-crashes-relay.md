@@ -9,4 +9,4 @@ On a starved host the timer can still run after the event loop has taken the soc
 
 **Fix.** The transport's `Close` reads an atomic pointer, and does nothing once the event loop owns the socket. Keeping `Conn` would hold a closed socket's memory for each connection.
 
-**Test.** `TestTransportClosesItsSocketOnlyUntilItIsDetached` in internal/stream/relay/eventloop. The scenarios were not run again with the fix.
+**Test.** `TestTransportClosesItsSocketOnlyUntilItIsDetached` in internal/stream/relay/eventloop. With the fix each scenario ran once without a crash, but at a lower load.
