@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 12% of them at full scale, 42% with ten at once among 600 relays, and more in smaller networks or with more at once.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 12% of them at full scale, 42% with ten at once among 600 relays, and more in smaller networks or with more at once. With 40 s epochs, a relay that serves nobody often takes slightly over three too.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 
@@ -28,3 +28,6 @@ their outcome, against 18% before. Of 30 it is 23%, against 12%: two juries for 
 
 **Test.** `TestOpenBugs/path-fault-droppers-stay` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.
+
+**Total loss with short epochs.** On real processes with 40 s epochs and a loaded machine, an unreachable relay was ejected after 2.62, 2.94, 3.09, 3.15 and 3.21 epochs, and
+once had no case within four. See the [fault check](../fault-check-rules-4.md). The expected failure covers only partial loss.
