@@ -24,3 +24,6 @@ The ten subscriptions that were inspected lacked their last messages, and had no
 
 **Not settled.** No run had a quiet machine, so these runs do not show that the scenarios pass on wire 3, or that recovery is as fast as before. The original single missed message was not traced.
 The gaps were "no reachable relay retains the messages"; whether a relay that had them was only too slow to answer was not traced.
+
+**On an idle machine,** later, one run of each passed at f806e49a. `honest-outages` delivered all 7,209,055 owed messages and `honest-partitions` all 5,343,547,
+with at most 0.81% and 0.95% of audit traffic over three epochs.
