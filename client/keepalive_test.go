@@ -13,30 +13,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 )
 
-// Rounds count against a relay as soon as the ledger is back, so the backoff must leave most of the grace period.
-func TestKeepAliveBackoffStaysBelowThePresenceInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		initial := &apiv1.Genesis{
-			Parameters: genesis.NewParameters(10 * time.Second),
-			Members:    []*apiv1.LedgerMember{{Id: 1, NodeKey: GenerateKey().Public().Bytes(), ApiAddress: "127.0.0.1:1"}},
-		}
-		var dialCount atomic.Int64
-		ledger, err := New(Config{Genesis: initial, Dial: func(context.Context, string, string) (net.Conn, error) {
-			dialCount.Add(1)
-			return nil, errors.New("connection refused")
-		}})
-		require.NoError(t, err)
-		defer ledger.Close()
+type idleMemberWatch struct{}
 
-		const intervalCount = 30
-		ctx, cancel := context.WithTimeout(t.Context(), intervalCount*genesis.GetPresenceInterval(initial.Parameters))
-		defer cancel()
-		require.ErrorIs(t, ledger.KeepAlive(ctx), ErrUnavailable)
-		require.InDelta(t, 4*intervalCount, dialCount.Load(), intervalCount)
-	})
+func (idleMemberWatch) HandleUpdate(*apiv1.WatchUpdate, bool) {}
+
+func (idleMemberWatch) Close() {}
+
+// Rounds count against a relay as soon as the ledger is back, and a relay whose view lags sends no keepalive.
+func TestBackoffOfKeepAlivesAndViewsStaysBelowThePresenceInterval(t *testing.T) {
+	watchPair := func(ledger *Client, ctx context.Context) error {
+		return ledger.WatchPair(ctx, func(func()) (*apiv1.WatchRequest, daemoncalls.MemberWatch) {
+			return &apiv1.WatchRequest{}, idleMemberWatch{}
+		})
+	}
+	for name, call := range map[string]func(*Client, context.Context) error{"KeepAlive": (*Client).KeepAlive, "WatchPair": watchPair} {
+		synctest.Test(t, func(t *testing.T) {
+			initial := &apiv1.Genesis{
+				Parameters: genesis.NewParameters(10 * time.Second),
+				Members:    []*apiv1.LedgerMember{{Id: 1, NodeKey: GenerateKey().Public().Bytes(), ApiAddress: "127.0.0.1:1"}},
+			}
+			var dialCount atomic.Int64
+			ledger, err := New(Config{Genesis: initial, Dial: func(context.Context, string, string) (net.Conn, error) {
+				dialCount.Add(1)
+				return nil, errors.New("connection refused")
+			}})
+			require.NoError(t, err)
+			defer ledger.Close()
+
+			const intervalCount = 30
+			ctx, cancel := context.WithTimeout(t.Context(), intervalCount*genesis.GetPresenceInterval(initial.Parameters))
+			defer cancel()
+			require.ErrorIs(t, call(ledger, ctx), ErrUnavailable)
+			require.InDelta(t, 4*intervalCount, dialCount.Load(), intervalCount, name)
+		})
+	}
 }
 
 func TestKeepAlivePassesASilentMinorityWithinTheGrace(t *testing.T) {

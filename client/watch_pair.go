@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 )
 
 var (
@@ -70,7 +71,9 @@ func (p *watchPair) selectNode(index int) *nodeConnection {
 func (p *watchPair) runLane(ctx context.Context, index int, onDistrust func()) error {
 	c, lane := p.client, &p.lanes[index]
 	var abandonedCount atomic.Int32
-	return c.retryOn(ctx, maxBackoff, func(*attempt) *nodeConnection { return p.selectNode(index) }, func(current *attempt) error {
+	// A relay whose view lags sends no keepalive.
+	backoffLimit := min(maxBackoff, genesis.GetPresenceBackoff(c.config.Genesis.Parameters))
+	return c.retryOn(ctx, backoffLimit, func(*attempt) *nodeConnection { return p.selectNode(index) }, func(current *attempt) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer context.AfterFunc(lane.replaced, func() { cancel(errWatchReplaced) })()

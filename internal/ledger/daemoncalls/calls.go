@@ -24,9 +24,9 @@ type Failover func(ctx context.Context, limits RetryLimits, attempt func(context
 
 // Calls is safe for concurrent use.
 type Calls struct {
-	failover                        Failover
-	presenceInterval, presenceGrace time.Duration
-	listStandbyNodes                func() []apiv1connect.LedgerServiceClient
+	failover                                         Failover
+	presenceInterval, presenceGrace, presenceBackoff time.Duration
+	listStandbyNodes                                 func() []apiv1connect.LedgerServiceClient
 	// nodeStartTimes maps a node's stub to a lower bound of the local time.Time at which its uptime was 0.
 	nodeStartTimes *sync.Map
 }
@@ -35,6 +35,6 @@ type Calls struct {
 func New(parameters *apiv1.Parameters, failover Failover, listStandbyNodes func() []apiv1connect.LedgerServiceClient) Calls {
 	return Calls{
 		failover: failover, listStandbyNodes: listStandbyNodes, nodeStartTimes: new(sync.Map),
-		presenceInterval: genesis.GetPresenceInterval(parameters), presenceGrace: genesis.GetPresenceGrace(parameters),
+		presenceInterval: genesis.GetPresenceInterval(parameters), presenceGrace: genesis.GetPresenceGrace(parameters), presenceBackoff: genesis.GetPresenceBackoff(parameters),
 	}
 }

@@ -26,7 +26,7 @@ func (c Calls) KeepAlive(ctx context.Context) error {
 	}()
 	// A relay is unpaid after the grace, and its last recorded keepalive can be two intervals old. It must pass every
 	// silent node in the rest. The backoff keeps the failures of a ledger outage from using up that time.
-	limits := RetryLimits{AttemptTimeout: c.getAttemptTimeout(), Backoff: c.presenceInterval / 4, FailoverTime: c.presenceGrace - 2*c.presenceInterval}
+	limits := RetryLimits{AttemptTimeout: c.getAttemptTimeout(), Backoff: c.presenceBackoff, FailoverTime: c.presenceGrace - 2*c.presenceInterval}
 	return c.failover(ctx, limits, c.sendKeepAlive)
 }
 

@@ -48,6 +48,12 @@ func GetPresenceGrace(parameters *apiv1.Parameters) time.Duration {
 	return missedIntervalLimit*GetPresenceInterval(parameters) + failoverTime
 }
 
+// GetPresenceBackoff bounds the delay between the attempts of a call on which a relay's keepalives depend. A sighting covers
+// only one interval before its own, so a relay that returns later than that loses pay for time in which it ran.
+func GetPresenceBackoff(parameters *apiv1.Parameters) time.Duration {
+	return GetPresenceInterval(parameters) / 4
+}
+
 // GetPingDelay returns the silence after which a node pings a client. With GetPingTimeout it is less than the absence after which
 // a relay is substituted, so the minority side of a one-way partition gets no route that it cannot reach.
 func GetPingDelay(parameters *apiv1.Parameters) time.Duration {
