@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -41,4 +42,34 @@ func TestPartialRefundCausesNoShortfall(t *testing.T) {
 			require.NoError(t, network.CheckInvariants())
 		}
 	}
+}
+
+// No publisher reports, so the stream keeps the pay for an outage for as long as the ledger lists it. A later outage stops that
+// clock, and with short epochs the two graces alone last an epoch.
+func TestClosedStreamIsRefundedOnceItsOutageExpires(t *testing.T) {
+	const shortEpoch, grace, round = 12 * time.Second, 6 * time.Second, 250 * time.Millisecond
+	var longestWait time.Duration
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		network := launchMeteredStream(statetest.NewNetwork(t, shortEpoch), 5)
+		funding := network.GetStream(1).Deposit
+		network.AdvanceTime(shortEpoch + time.Duration(random.IntN(48))*round)
+		runLedgerOutage(network, 8*time.Second)
+		network.AdvanceTime(round)
+		network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+		closedAt := network.GetTime()
+		for uptime := round; uptime <= shortEpoch*3/2+2*grace; uptime += round {
+			if network.AdvanceTime(round); uptime > grace+shortEpoch/4 && random.IntN(50) == 0 {
+				runLedgerOutage(network, 8*time.Second)
+			}
+			if network.GetStream(1).Deposit > 0 {
+				longestWait = max(longestWait, network.GetTime().Sub(closedAt))
+			}
+		}
+		network.AdvanceEpochs(1)
+		closed := network.GetStream(1)
+		require.Equal(t, apiv1.StreamStatus_STREAM_STATUS_CLOSED, closed.Status, "seed %d", seed)
+		require.Equal(t, funding-closed.TotalPaid, closed.Refund, "seed %d", seed)
+	}
+	require.Greater(t, longestWait, 4*shortEpoch)
 }
