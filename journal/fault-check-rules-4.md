@@ -14,7 +14,7 @@ got back on real processes. The machine had 32 cores and a load of 30 to 640 fro
 | P6: one history, durable, paid once, money conserved | Linearizability and the export's checks | Held |
 | P7: no minority decides | `minority` | Held |
 | P7: streams flow without the ledger; a stream belongs to the publisher that started last | `delivery`, `liveness` | **Violated** and fixed (find 1) |
-| P8: an outage costs at most its pay | `unpaid_time`; partitions by nftables | **Violated** and fixed (find 4); 97 ms unexplained (find 6) |
+| P8: an outage costs at most its pay | `unpaid_time`; partitions by nftables | **Violated** and fixed (find 4); also find 6 |
 | P9: a confirmed message arrives once and in order, or in a gap | `delivery`, `gaps`, a second checker | Held, except for a recreated name (find 2) |
 | A node with a corrupt directory repairs itself | Disk faults | **Violated** and fixed (find 3) |
 
@@ -40,7 +40,7 @@ The other runs used scripts outside the repository, which drive only the command
 
 | Commit | Run | Result |
 |---|---|---|
-| 6e90eaac, 8bc0be0e, e3206ac3 | 4 minutes each of short stream lifecycles with reused names, takeovers and new keys. The first and third had ledger outages; the second and third, faults of single processes and partitions | 323 lifecycles and 1,112 subscriptions. Find 2 in the first, and find 4 in the second. No other confirmed message was lost, repeated or reordered. Four streams of the first were not fully refunded four epochs after their closure, beside ledger outages; that was not traced. The checker caught its 5 planted violations |
+| 6e90eaac, 8bc0be0e, e3206ac3 | 4 minutes each of short stream lifecycles with reused names, takeovers and new keys. The first and third had ledger outages; the second and third, faults of single processes and partitions | 323 lifecycles and 1,112 subscriptions. Find 2 in the first, and find 4 in the second. No other confirmed message was lost, repeated or reordered. Four streams of the first were not fully refunded four epochs after their closure, beside ledger outages (find 7). The checker caught its 5 planted violations |
 | 6e90eaac | A key replaced just before or after a ledger outage, 16 cases; the old publisher continues, closes or is cut off | No confirmed message lost |
 | 6e90eaac | A name recreated likewise, 16 cases | Find 2 in all 8 that followed the outage |
 | 6e90eaac | Three slow upgrades from the third release under traffic, with relays of both wire versions for 8 to 13 epochs | Wire 2 kept flowing under rules 4, old subscribers were told to upgrade, and nobody was ejected. The changelog lacked the limit of 12 epochs, and now has it |
@@ -62,7 +62,10 @@ The other runs used scripts outside the repository, which drive only the command
    test/robustness cannot see this, because its proxies drop no packets.
 5. **An unreachable relay is often ejected late. Open.** With ten relays, epochs of 40 s and 280,000 deliveries in each, it took 2.62 epochs (8bc0be0e), 2.94 and 3.15
    (0c1cf783), and 3.09 and 3.21 (41cecce4). The case opened after 0.56 to 0.86 epochs. On 6e90eaac, at a load near 200, none opened within four; its logs were not kept.
-6. **A running relay was unpaid for 97 ms** in seed 42001, next to two restarts of all ledger nodes, at a load over 400. Starvation is likely, but not shown.
+6. **A running relay was unpaid for 97 ms** in seed 42001, next to two restarts of all ledger nodes, at a load over 400. Starvation was the first guess; [the rule had a hole](bugs/fixed/short-return-of-the-ledger-is-unpaid-time.md).
+7. **Late refunds are the rule's own wait.** A closed stream keeps the pay for an outage while the outage is listed, in case its publisher reports. That is `1.5 T` and two graces
+   of the ledger's running time, and then until a settlement: 3.5 epochs of 12 s, plus any later outage, but 2.6 of the default length. The run's record was not kept.
+   `TestClosedStreamIsRefundedOnceItsOutageExpires` reproduces waits of over four epochs, and requires a full refund at that bound, which the guide now states.
 
 ## Changed checks
 

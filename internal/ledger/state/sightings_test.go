@@ -281,6 +281,24 @@ func TestReportsThatAnOutageLosesLeaveNoUnpaidTime(t *testing.T) {
 	require.Zero(t, sumUnpaidMs(network, 1))
 }
 
+// The nodes stop again before they report a slot in which every relay has reached them. An epoch can end in between.
+func TestShortReturnOfTheLedgerLeavesNoUnpaidTime(t *testing.T) {
+	for _, returnedAt := range []time.Duration{98 * time.Second, epochLength - 12*time.Second, epochLength - 2*time.Second} {
+		// After 22 s the nodes must have reported the first whole slot, so its sightings are missing through the relays' fault.
+		for uptime, expectedUnpaidMs := range map[time.Duration]int64{0: 0, 4 * time.Second: 0, 20 * time.Second: 0, 22 * time.Second: 22_000} {
+			network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+			network.AdvanceTime(returnedAt - time.Minute)
+			network.Silent[1] = true
+			runLedgerOutage(network, time.Minute)
+			sealRounds(network, uptime)
+			runLedgerOutage(network, time.Minute)
+			clear(network.Silent)
+			network.AdvanceEpochs(2)
+			require.Equal(t, expectedUnpaidMs, sumUnpaidMs(network, 1), "return at %v for %v", returnedAt, uptime)
+		}
+	}
+}
+
 func TestPaymentListsTheTimeAfterTheLastSightingAsUndecided(t *testing.T) {
 	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
 	network.AdvanceTime(epochLength - 3*slotLength)

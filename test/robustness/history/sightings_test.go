@@ -37,3 +37,16 @@ func TestPayNeedsTwoMembersOrThePublisherAndARunningRelay(t *testing.T) {
 	require.Zero(t, countViolations(2, 0, 14*time.Second, 1000))
 	require.Equal(t, 1, countViolations(2, 0, 15*time.Second, 1000), "a stop beyond that of sightings")
 }
+
+func TestUnobservedTimeIncludesOnlyTwoSlotsBetweenLateRounds(t *testing.T) {
+	for lastSealMs, expectedMs := range map[int64]int64{7_900: 10_000, 8_000: 7_900} {
+		h := &History{StartTime: time.UnixMilli(0), Epoch: 20 * time.Second, Final: &FinalState{}}
+		h.Export = []Record{{SealTimeMs: 2_500}}
+		for timeMs := int64(5_900); timeMs <= lastSealMs; timeMs += 100 {
+			h.Export = append(h.Export, Record{SealTimeMs: timeMs})
+		}
+		settlement := &apiv1.Settlement{Epoch: 1, EpochEndMs: 20_000, Status: &apiv1.NetworkStatus{RulesVersion: 4}}
+		h.Export = append(h.Export, Record{SealTimeMs: 12_000, Events: []*apiv1.Event{{Kind: &apiv1.Event_EpochSettled{EpochSettled: settlement}}}})
+		require.Equal(t, expectedMs, h.sumMaxUnobservedTime(h.getEpochInterval(settlement)).Milliseconds(), "last seal at %d", lastSealMs)
+	}
+}

@@ -21,7 +21,12 @@ func (s *Rules) BeginSeal(nowMs int64) {
 	if startMs, isOutage := s.FindOutage(nowMs); isOutage { // The relays have a grace to reconnect.
 		s.addGap(startMs, nowMs+s.graceMs, nowMs)
 		for r := range s.ledger.IterateRelays() {
-			if r.IsTracked() && !r.Record.Absent && r.HeardRound == r.ContactRound { // Once for each silence, or late rounds would hide it.
+			if !r.IsTracked() || r.Record.Absent {
+				continue
+			}
+			// The last settlement has listed the outage's start as undecided, if that lies in its epoch.
+			r.CarriedUnpaidMs -= set(r.ServingTime).Subtract(r.SettledTime).CountWithin(startMs, s.getEpochStartMs(s.header.Epoch))
+			if r.HeardRound == r.ContactRound { // Once for each silence, or late rounds would hide it.
 				s.ledger.RestartGrace(r)
 			}
 		}
@@ -45,10 +50,15 @@ func (s *Rules) addGap(startMs, endMs, nowMs int64) {
 	}
 }
 
-// FindOutage disregards a stop of all nodes that is short enough for sightings to cover it. An outage starts with the slot of
-// the last seal, because the reports that would cover that slot may be lost.
+// FindOutage disregards a stop of all nodes that is short enough for sightings to cover it. The nodes lose their reports of
+// the last seal's slot and the one before it. So an outage starts with the last seal's slot, which those would cover. It
+// continues the previous outage if no whole slot lies between that one and the lost reports.
 func (s *Rules) FindOutage(nowMs int64) (startMs int64, isOutage bool) {
 	startMs, _ = s.getSlots().Find(s.header.TimeMs)
+	lostFromMs, _ := s.getSlots().Find(startMs - 1)
+	if reportedFromMs, _ := s.getSlots().Find(lostFromMs - 1); s.ledger.GetUnobservedEndMs() > max(0, reportedFromMs) {
+		startMs = min(startMs, s.ledger.GetUnobservedEndMs())
+	}
 	return startMs, nowMs-s.header.TimeMs-s.parameters.RoundMs > s.intervalMs
 }
 
