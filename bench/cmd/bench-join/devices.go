@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -116,7 +117,21 @@ func followNumbers(ctx context.Context, subscription *subscriber.Subscription, l
 		if number, err = readNumber(readContext, subscription); err == nil && number != last+1 {
 			err = fmt.Errorf("received message %d, expected %d", number, last+1)
 		}
-		cancel()
+		if cancel(); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			return describeStall(ctx, subscription, last)
+		}
 	}
 	return err
+}
+
+// describeStall waits for the overdue message, whose publish time tells a late publisher from a late delivery.
+func describeStall(ctx context.Context, subscription *subscriber.Subscription, last int) error {
+	stall := fmt.Sprintf("no message within %s of message %d; status %q; %+v", 2*publishInterval, last, subscription.GetStatus(), subscription.GetStats())
+	ctx, cancel := context.WithTimeout(ctx, 2*publishInterval)
+	defer cancel()
+	message, err := subscription.Next(ctx)
+	if err != nil {
+		return fmt.Errorf("%s; then %w", stall, err)
+	}
+	return fmt.Errorf("%s; then message %s from relay %d, %s after its publication", stall, message.Payload, message.Relay, time.Since(message.PublishedAt))
 }

@@ -111,7 +111,9 @@ func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) err
 func (o *options) publishMessages(ctx context.Context, source *publisher.Publisher) {
 	for number := 0; ctx.Err() == nil; number++ {
 		for index := range o.Watchlist {
-			_, _ = source.Publish(ctx, client.StreamID(index+1), []byte(strconv.Itoa(number)))
+			if _, err := source.Publish(ctx, client.StreamID(index+1), []byte(strconv.Itoa(number))); err != nil && ctx.Err() == nil {
+				fmt.Fprintf(os.Stderr, "message %d is not published: %v\n", number, err)
+			}
 		}
 		_ = retry.Sleep(ctx, publishInterval)
 	}
