@@ -78,6 +78,12 @@ func (c *Client) GetSponsorByName(ctx context.Context, name string) (*apiv1.Spon
 	return callAgreed(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Name{Name: name}})
 }
 
+// ListQuotas returns the quotas of the sponsor with the given id at the relays that it shares with another sponsor.
+func (c *Client) ListQuotas(ctx context.Context, id SponsorID) ([]*apiv1.Quota, error) {
+	response, err := callAgreed(ctx, c, service.ListQuotas, &apiv1.ListQuotasRequest{SponsorId: uint32(id)})
+	return response.GetQuotas(), err
+}
+
 // GetKeyEscrow returns the ciphertexts that the sponsor with the given id and its issuers have stored.
 func (c *Client) GetKeyEscrow(ctx context.Context, id SponsorID) (*apiv1.KeyEscrow, error) {
 	return callAgreed(ctx, c, service.GetKeyEscrow, &apiv1.GetKeyEscrowRequest{SponsorId: uint32(id)})

@@ -1796,6 +1796,157 @@ func (x *GetAuditTargetRequest) GetRelayId() uint32 {
 	return 0
 }
 
+type ListQuotasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId     uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotasRequest) Reset() {
+	*x = ListQuotasRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotasRequest) ProtoMessage() {}
+
+func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotasRequest.ProtoReflect.Descriptor instead.
+func (*ListQuotasRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListQuotasRequest) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+type ListQuotasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The relays that the sponsor shares with another. At any other its quota is 75% of the capacity.
+	Quotas        []*Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotasResponse) Reset() {
+	*x = ListQuotasResponse{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotasResponse) ProtoMessage() {}
+
+func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotasResponse.ProtoReflect.Descriptor instead.
+func (*ListQuotasResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListQuotasResponse) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// Quota is the number of a sponsor's subscriptions for which a relay is liable.
+type Quota struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Count   uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Replaces count once the sponsor has been without the ledger for the lifetime of a report.
+	OfflineCount  uint32 `protobuf:"varint,3,opt,name=offline_count,json=offlineCount,proto3" json:"offline_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Quota) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *Quota) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Quota) GetOfflineCount() uint32 {
+	if x != nil {
+		return x.OfflineCount
+	}
+	return 0
+}
+
 type GetCaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1805,7 +1956,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1968,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1981,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetCaseRequest) GetId() uint64 {
@@ -1856,7 +2007,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2019,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2032,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -1931,7 +2082,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2094,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2107,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -1992,7 +2143,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2155,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2168,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -2046,7 +2197,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2209,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2222,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SearchResponse) GetRelays() []*Relay {
@@ -2111,7 +2262,7 @@ type GetMembershipRequest struct {
 
 func (x *GetMembershipRequest) Reset() {
 	*x = GetMembershipRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2274,7 @@ func (x *GetMembershipRequest) String() string {
 func (*GetMembershipRequest) ProtoMessage() {}
 
 func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2287,7 @@ func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
 func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetMembershipRequest) GetEpoch() uint64 {
@@ -2157,7 +2308,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2320,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2333,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetSettlementRequest) GetEpoch() uint64 {
@@ -2210,7 +2361,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2373,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2386,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EpochRange) GetFirstEpoch() uint64 {
@@ -2262,7 +2413,7 @@ type ListEpochSummariesRequest struct {
 
 func (x *ListEpochSummariesRequest) Reset() {
 	*x = ListEpochSummariesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2425,7 @@ func (x *ListEpochSummariesRequest) String() string {
 func (*ListEpochSummariesRequest) ProtoMessage() {}
 
 func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2438,7 @@ func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEpochSummariesRequest) GetPage() *Page {
@@ -2331,7 +2482,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2494,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2507,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -2468,7 +2619,7 @@ type ListEpochSummariesResponse struct {
 
 func (x *ListEpochSummariesResponse) Reset() {
 	*x = ListEpochSummariesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2631,7 @@ func (x *ListEpochSummariesResponse) String() string {
 func (*ListEpochSummariesResponse) ProtoMessage() {}
 
 func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2644,7 @@ func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEpochSummariesResponse) GetSummaries() []*EpochSummary {
@@ -2524,7 +2675,7 @@ type ListEarningsRequest struct {
 
 func (x *ListEarningsRequest) Reset() {
 	*x = ListEarningsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2687,7 @@ func (x *ListEarningsRequest) String() string {
 func (*ListEarningsRequest) ProtoMessage() {}
 
 func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2700,7 @@ func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsRequest.ProtoReflect.Descriptor instead.
 func (*ListEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEarningsRequest) GetPage() *Page {
@@ -2624,7 +2775,7 @@ type Earning struct {
 
 func (x *Earning) Reset() {
 	*x = Earning{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2787,7 @@ func (x *Earning) String() string {
 func (*Earning) ProtoMessage() {}
 
 func (x *Earning) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2800,7 @@ func (x *Earning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earning.ProtoReflect.Descriptor instead.
 func (*Earning) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Earning) GetEpoch() uint64 {
@@ -2789,7 +2940,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2952,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2965,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -2844,7 +2995,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +3007,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3020,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -2912,7 +3063,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3075,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3088,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -2972,7 +3123,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3135,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3148,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -3031,7 +3182,7 @@ type StatementColumns struct {
 
 func (x *StatementColumns) Reset() {
 	*x = StatementColumns{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3194,7 @@ func (x *StatementColumns) String() string {
 func (*StatementColumns) ProtoMessage() {}
 
 func (x *StatementColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3207,7 @@ func (x *StatementColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
 func (*StatementColumns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatementColumns) GetEpochs() []uint64 {
@@ -3126,7 +3277,7 @@ type GetAccountStatementRequest struct {
 
 func (x *GetAccountStatementRequest) Reset() {
 	*x = GetAccountStatementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3289,7 @@ func (x *GetAccountStatementRequest) String() string {
 func (*GetAccountStatementRequest) ProtoMessage() {}
 
 func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3302,7 @@ func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetAccountStatementRequest) GetKey() []byte {
@@ -3182,7 +3333,7 @@ type ListMovementsRequest struct {
 
 func (x *ListMovementsRequest) Reset() {
 	*x = ListMovementsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3345,7 @@ func (x *ListMovementsRequest) String() string {
 func (*ListMovementsRequest) ProtoMessage() {}
 
 func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3358,7 @@ func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
 func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListMovementsRequest) GetPage() *Page {
@@ -3249,7 +3400,7 @@ type ListMovementsResponse struct {
 
 func (x *ListMovementsResponse) Reset() {
 	*x = ListMovementsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3412,7 @@ func (x *ListMovementsResponse) String() string {
 func (*ListMovementsResponse) ProtoMessage() {}
 
 func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3425,7 @@ func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
 func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
@@ -3306,7 +3457,7 @@ type ListRelayQualityRequest struct {
 
 func (x *ListRelayQualityRequest) Reset() {
 	*x = ListRelayQualityRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3469,7 @@ func (x *ListRelayQualityRequest) String() string {
 func (*ListRelayQualityRequest) ProtoMessage() {}
 
 func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3482,7 @@ func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListRelayQualityRequest) GetPage() *Page {
@@ -3372,7 +3523,7 @@ type ListRelayQualityResponse struct {
 
 func (x *ListRelayQualityResponse) Reset() {
 	*x = ListRelayQualityResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3535,7 @@ func (x *ListRelayQualityResponse) String() string {
 func (*ListRelayQualityResponse) ProtoMessage() {}
 
 func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3548,7 @@ func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
@@ -3422,7 +3573,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3585,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3598,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 type GetInclusionProofRequest struct {
@@ -3459,7 +3610,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3622,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3635,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -3502,7 +3653,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3665,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3678,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 type ExportRequest struct {
@@ -3544,7 +3695,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3707,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3720,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ExportRequest) GetFirstRecordIndex() uint64 {
@@ -3603,7 +3754,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3766,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3779,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -3657,7 +3808,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3820,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3833,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -3778,7 +3929,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3941,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3954,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -3854,7 +4005,7 @@ type InterruptedUpdate struct {
 
 func (x *InterruptedUpdate) Reset() {
 	*x = InterruptedUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4017,7 @@ func (x *InterruptedUpdate) String() string {
 func (*InterruptedUpdate) ProtoMessage() {}
 
 func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4030,7 @@ func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterruptedUpdate.ProtoReflect.Descriptor instead.
 func (*InterruptedUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *InterruptedUpdate) GetVersion() uint64 {
@@ -3942,7 +4093,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4105,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4118,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -4078,7 +4229,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4241,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4254,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -4132,7 +4283,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4295,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4308,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -4186,7 +4337,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4349,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4362,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -4238,7 +4389,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4401,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4414,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
@@ -4285,7 +4436,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4448,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4461,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4459,7 +4610,16 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\vtotal_count\x18\x03 \x01(\rR\n" +
 	"totalCount\"2\n" +
 	"\x15GetAuditTargetRequest\x12\x19\n" +
-	"\brelay_id\x18\x01 \x01(\rR\arelayId\" \n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\"2\n" +
+	"\x11ListQuotasRequest\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"B\n" +
+	"\x12ListQuotasResponse\x12,\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x14.streamjury.v1.QuotaR\x06quotas\"]\n" +
+	"\x05Quota\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12#\n" +
+	"\roffline_count\x18\x03 \x01(\rR\fofflineCount\" \n" +
 	"\x0eGetCaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd7\x01\n" +
 	"\x10ListCasesRequest\x12'\n" +
@@ -4676,7 +4836,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\x81\x19\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\xd4\x19\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4700,7 +4860,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
 	"GetRunLogs\x12 .streamjury.v1.GetRunLogsRequest\x1a!.streamjury.v1.GetRunLogsResponse\x12T\n" +
 	"\vListStreams\x12!.streamjury.v1.ListStreamsRequest\x1a\".streamjury.v1.ListStreamsResponse\x12R\n" +
-	"\x0eGetAuditTarget\x12$.streamjury.v1.GetAuditTargetRequest\x1a\x1a.streamjury.v1.AuditTarget\x12=\n" +
+	"\x0eGetAuditTarget\x12$.streamjury.v1.GetAuditTargetRequest\x1a\x1a.streamjury.v1.AuditTarget\x12Q\n" +
+	"\n" +
+	"ListQuotas\x12 .streamjury.v1.ListQuotasRequest\x1a!.streamjury.v1.ListQuotasResponse\x12=\n" +
 	"\aGetCase\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x13.streamjury.v1.Case\x12E\n" +
 	"\vGetCaseLoss\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x17.streamjury.v1.CaseLoss\x12N\n" +
 	"\tListCases\x12\x1f.streamjury.v1.ListCasesRequest\x1a .streamjury.v1.ListCasesResponse\x12E\n" +
@@ -4737,7 +4899,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4766,238 +4928,244 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*ListStreamsRequest)(nil),         // 24: streamjury.v1.ListStreamsRequest
 	(*ListStreamsResponse)(nil),        // 25: streamjury.v1.ListStreamsResponse
 	(*GetAuditTargetRequest)(nil),      // 26: streamjury.v1.GetAuditTargetRequest
-	(*GetCaseRequest)(nil),             // 27: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 28: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 29: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 30: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 31: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 32: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 33: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 34: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 35: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 36: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 37: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 38: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 39: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 40: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 41: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 42: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 43: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 44: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 45: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 46: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 47: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 48: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 49: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 50: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 51: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 52: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 53: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 54: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 55: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 56: streamjury.v1.WatchRequest
-	(*InterruptedUpdate)(nil),          // 57: streamjury.v1.InterruptedUpdate
-	(*WatchUpdate)(nil),                // 58: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 59: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 60: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 61: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 62: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 63: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 64: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 65: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 66: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 67: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 68: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 69: streamjury.v1.LedgerMember
-	(*Attestation)(nil),                // 70: streamjury.v1.Attestation
-	(*Equivocation)(nil),               // 71: streamjury.v1.Equivocation
-	(*Parameters)(nil),                 // 72: streamjury.v1.Parameters
-	(*ChangeLedgerMembers)(nil),        // 73: streamjury.v1.ChangeLedgerMembers
-	(*Sponsor)(nil),                    // 74: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 75: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 76: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 77: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 78: streamjury.v1.Stream
-	(Verdict)(0),                       // 79: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 80: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 81: streamjury.v1.Case
-	(*Payment)(nil),                    // 82: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 83: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 84: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 85: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 86: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 87: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 88: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 89: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 90: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 91: streamjury.v1.GetRunLogsRequest
-	(*GetProofRequest)(nil),            // 92: streamjury.v1.GetProofRequest
-	(*GetStateAttestationRequest)(nil), // 93: streamjury.v1.GetStateAttestationRequest
-	(*Genesis)(nil),                    // 94: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 95: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 96: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 97: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 98: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 99: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 100: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 101: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 102: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 103: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 104: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 105: streamjury.v1.InclusionProof
-	(*Proof)(nil),                      // 106: streamjury.v1.Proof
+	(*ListQuotasRequest)(nil),          // 27: streamjury.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),         // 28: streamjury.v1.ListQuotasResponse
+	(*Quota)(nil),                      // 29: streamjury.v1.Quota
+	(*GetCaseRequest)(nil),             // 30: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 31: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 32: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 33: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 34: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 35: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 36: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 37: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 38: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 39: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 40: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 41: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 42: streamjury.v1.Earning
+	(*ListEarningsResponse)(nil),       // 43: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 44: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 45: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 46: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 47: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 48: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 49: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 50: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 51: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 52: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 53: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 54: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 55: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 56: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 57: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 58: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 59: streamjury.v1.WatchRequest
+	(*InterruptedUpdate)(nil),          // 60: streamjury.v1.InterruptedUpdate
+	(*WatchUpdate)(nil),                // 61: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 62: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 63: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 64: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 65: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 66: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 67: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 68: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 69: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 70: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 71: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 72: streamjury.v1.LedgerMember
+	(*Attestation)(nil),                // 73: streamjury.v1.Attestation
+	(*Equivocation)(nil),               // 74: streamjury.v1.Equivocation
+	(*Parameters)(nil),                 // 75: streamjury.v1.Parameters
+	(*ChangeLedgerMembers)(nil),        // 76: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 77: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 78: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 79: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 80: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 81: streamjury.v1.Stream
+	(Verdict)(0),                       // 82: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 83: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 84: streamjury.v1.Case
+	(*Payment)(nil),                    // 85: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 86: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 87: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 88: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 89: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 90: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 91: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 92: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 93: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 94: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 95: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 96: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 97: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 98: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 99: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 100: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 101: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 102: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 103: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 104: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 105: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 106: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 107: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 108: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 109: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	64,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	67,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	65,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	66,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	67,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	68,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	69,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	68,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	69,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	70,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	71,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	72,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
 	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	70,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
-	71,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
-	66,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	72,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	69,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	67,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	73,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	65,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	73,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
+	74,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
+	69,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	75,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	72,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	70,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	76,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	68,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
 	17,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	74,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	77,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
 	17,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	75,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	78,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,   // 20: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	76,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	79,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
 	17,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	77,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	80,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,   // 24: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	78,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	17,  // 26: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	79,  // 27: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	80,  // 28: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	81,  // 29: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	76,  // 30: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	78,  // 31: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	74,  // 32: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	81,  // 33: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	17,  // 34: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	34,  // 35: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	66,  // 36: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	36,  // 37: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	17,  // 38: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	34,  // 39: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	82,  // 40: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	83,  // 41: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	79,  // 42: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	39,  // 43: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	17,  // 44: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	34,  // 45: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	84,  // 46: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	42,  // 47: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	85,  // 48: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	17,  // 49: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	85,  // 50: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	86,  // 51: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	17,  // 52: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	34,  // 53: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	87,  // 54: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	88,  // 55: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	70,  // 56: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	55,  // 57: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	57,  // 58: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	66,  // 59: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	69,  // 60: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	76,  // 61: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	74,  // 62: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	89,  // 63: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	81,  // 64: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	59,  // 65: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	90,  // 66: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,   // 67: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 68: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 69: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 70: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 71: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 72: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 73: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 74: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 75: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 76: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 77: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 78: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 79: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 80: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	91,  // 81: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 82: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 83: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 84: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	27,  // 85: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	28,  // 86: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	30,  // 87: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	32,  // 88: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	33,  // 89: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	35,  // 90: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	38,  // 91: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	41,  // 92: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	41,  // 93: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 94: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	46,  // 95: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	48,  // 96: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	50,  // 97: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	51,  // 98: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	92,  // 99: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	93,  // 100: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	52,  // 101: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	53,  // 102: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	56,  // 103: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	60,  // 104: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	62,  // 105: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 106: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 107: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	94,  // 108: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 109: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	95,  // 110: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 111: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	96,  // 112: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	74,  // 113: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	97,  // 114: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 115: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	76,  // 116: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 117: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	78,  // 118: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	89,  // 119: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	98,  // 120: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 121: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	99,  // 122: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	81,  // 123: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	100, // 124: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	29,  // 125: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	31,  // 126: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	101, // 127: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	102, // 128: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	37,  // 129: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	40,  // 130: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	43,  // 131: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	44,  // 132: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	103, // 133: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	47,  // 134: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	49,  // 135: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	104, // 136: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	105, // 137: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	106, // 138: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	70,  // 139: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	54,  // 140: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	54,  // 141: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	58,  // 142: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	61,  // 143: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	63,  // 144: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	106, // [106:145] is the sub-list for method output_type
-	67,  // [67:106] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	81,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	29,  // 26: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
+	17,  // 27: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	82,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	83,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	84,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	79,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	81,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	77,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	84,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	17,  // 35: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	37,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	69,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	39,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	17,  // 39: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	37,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	85,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	86,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	82,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	42,  // 44: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	17,  // 45: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	37,  // 46: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	87,  // 47: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	45,  // 48: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	88,  // 49: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	17,  // 50: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	88,  // 51: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	89,  // 52: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	17,  // 53: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	37,  // 54: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	90,  // 55: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	91,  // 56: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	73,  // 57: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	58,  // 58: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	60,  // 59: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	69,  // 60: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	72,  // 61: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	79,  // 62: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	77,  // 63: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	92,  // 64: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	84,  // 65: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	62,  // 66: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	93,  // 67: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 68: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 69: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 70: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 71: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 72: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 73: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 74: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 75: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 76: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 77: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 78: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 79: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 80: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 81: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	94,  // 82: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 83: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 84: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 85: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
+	30,  // 86: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	30,  // 87: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	31,  // 88: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	33,  // 89: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	35,  // 90: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	36,  // 91: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	38,  // 92: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	41,  // 93: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	44,  // 94: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	44,  // 95: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	48,  // 96: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	49,  // 97: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	51,  // 98: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	53,  // 99: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	54,  // 100: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	95,  // 101: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	96,  // 102: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	55,  // 103: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	56,  // 104: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	59,  // 105: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	63,  // 106: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	65,  // 107: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 108: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 109: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	97,  // 110: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 111: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	98,  // 112: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 113: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	99,  // 114: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	77,  // 115: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	100, // 116: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 117: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	79,  // 118: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 119: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	81,  // 120: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	92,  // 121: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	101, // 122: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 123: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	102, // 124: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	28,  // 125: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
+	84,  // 126: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	103, // 127: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	32,  // 128: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	34,  // 129: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	104, // 130: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	105, // 131: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	40,  // 132: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	43,  // 133: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	46,  // 134: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	47,  // 135: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	106, // 136: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	50,  // 137: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	52,  // 138: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	107, // 139: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	108, // 140: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	109, // 141: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	73,  // 142: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	57,  // 143: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	57,  // 144: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	61,  // 145: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	64,  // 146: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	66,  // 147: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	108, // [108:148] is the sub-list for method output_type
+	68,  // [68:108] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -5023,7 +5191,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[53].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[56].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -5034,7 +5202,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1107,9 +1107,11 @@ type Stream struct {
 	// Under rules 3, the reports that make up the audience. Empty while only the stream's home issuer has subscribers.
 	IssuerAudiences []*IssuerAudience `protobuf:"bytes,24,rep,name=issuer_audiences,json=issuerAudiences,proto3" json:"issuer_audiences,omitempty"`
 	// Set in the answer to GetStream, for a stream that closed under rules 3: its last relays, with their present endpoints.
-	LastRoute     *StreamRoute `protobuf:"bytes,25,opt,name=last_route,json=lastRoute,proto3" json:"last_route,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRoute *StreamRoute `protobuf:"bytes,25,opt,name=last_route,json=lastRoute,proto3" json:"last_route,omitempty"`
+	// Rules 4. At each position, the part of unweighted_subscriber_count that uses the sponsor's quota; empty if there is none.
+	UnweightedCoveredCounts []uint32 `protobuf:"varint,80,rep,packed,name=unweighted_covered_counts,json=unweightedCoveredCounts,proto3" json:"unweighted_covered_counts,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -1313,6 +1315,13 @@ func (x *Stream) GetIssuerAudiences() []*IssuerAudience {
 func (x *Stream) GetLastRoute() *StreamRoute {
 	if x != nil {
 		return x.LastRoute
+	}
+	return nil
+}
+
+func (x *Stream) GetUnweightedCoveredCounts() []uint32 {
+	if x != nil {
+		return x.UnweightedCoveredCounts
 	}
 	return nil
 }
@@ -2692,7 +2701,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
 	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\x12$\n" +
-	"\x0emax_offline_ms\x18< \x01(\x03R\fmaxOfflineMs\"\xec\b\n" +
+	"\x0emax_offline_ms\x18< \x01(\x03R\fmaxOfflineMs\"\xa8\t\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2722,7 +2731,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x0flast_key_change\x18\x17 \x01(\v2\x18.streamjury.v1.KeyChangeR\rlastKeyChange\x12H\n" +
 	"\x10issuer_audiences\x18\x18 \x03(\v2\x1d.streamjury.v1.IssuerAudienceR\x0fissuerAudiences\x129\n" +
 	"\n" +
-	"last_route\x18\x19 \x01(\v2\x1a.streamjury.v1.StreamRouteR\tlastRoute\"\x87\x02\n" +
+	"last_route\x18\x19 \x01(\v2\x1a.streamjury.v1.StreamRouteR\tlastRoute\x12:\n" +
+	"\x19unweighted_covered_counts\x18P \x03(\rR\x17unweightedCoveredCounts\"\x87\x02\n" +
 	"\x0eIssuerAudience\x12!\n" +
 	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12+\n" +

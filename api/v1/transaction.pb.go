@@ -1811,8 +1811,10 @@ type Audience struct {
 	WebsocketPercent uint32 `protobuf:"varint,4,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
 	// See Stream.covered_percent.
 	CoveredPercent uint32 `protobuf:"varint,5,opt,name=covered_percent,json=coveredPercent,proto3" json:"covered_percent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rules 4. See Stream.unweighted_covered_counts.
+	UnweightedCoveredCounts []uint32 `protobuf:"varint,80,rep,packed,name=unweighted_covered_counts,json=unweightedCoveredCounts,proto3" json:"unweighted_covered_counts,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Audience) Reset() {
@@ -1878,6 +1880,13 @@ func (x *Audience) GetCoveredPercent() uint32 {
 		return x.CoveredPercent
 	}
 	return 0
+}
+
+func (x *Audience) GetUnweightedCoveredCounts() []uint32 {
+	if x != nil {
+		return x.UnweightedCoveredCounts
+	}
+	return nil
 }
 
 // RevokeAccounts is signed by the sponsor key, under rules 4. Each revocation replaces the one with its account_hash, and
@@ -2628,13 +2637,14 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x12messages_per_epoch\x18\x02 \x03(\x04R\x10messagesPerEpoch\"k\n" +
 	"\x0fReportAudiences\x125\n" +
 	"\taudiences\x18\x01 \x03(\v2\x17.streamjury.v1.AudienceR\taudiences\x12!\n" +
-	"\fissuer_index\x18\x02 \x01(\rR\vissuerIndex\"\xd5\x01\n" +
+	"\fissuer_index\x18\x02 \x01(\rR\vissuerIndex\"\x91\x02\n" +
 	"\bAudience\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12+\n" +
 	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\x12)\n" +
 	"\x10unweighted_count\x18\x03 \x01(\rR\x0funweightedCount\x12+\n" +
 	"\x11websocket_percent\x18\x04 \x01(\rR\x10websocketPercent\x12'\n" +
-	"\x0fcovered_percent\x18\x05 \x01(\rR\x0ecoveredPercent\"\x95\x01\n" +
+	"\x0fcovered_percent\x18\x05 \x01(\rR\x0ecoveredPercent\x12:\n" +
+	"\x19unweighted_covered_counts\x18P \x03(\rR\x17unweightedCoveredCounts\"\x95\x01\n" +
 	"\x0eRevokeAccounts\x12;\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x19.streamjury.v1.RevocationR\vrevocations\x12\x1f\n" +
 	"\vservice_key\x18\x02 \x01(\fR\n" +

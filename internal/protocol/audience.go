@@ -38,3 +38,11 @@ func SpreadCounts(counts []uint32, positionCount uint32) []uint32 {
 	}
 	return spread
 }
+
+// GetPositionCount returns the element of counts for position, or 0 if there is none.
+func GetPositionCount(counts []uint32, position int) uint32 {
+	if position >= len(counts) {
+		return 0
+	}
+	return counts[position]
+}

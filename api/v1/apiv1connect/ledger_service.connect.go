@@ -81,6 +81,9 @@ const (
 	// LedgerServiceGetAuditTargetProcedure is the fully-qualified name of the LedgerService's
 	// GetAuditTarget RPC.
 	LedgerServiceGetAuditTargetProcedure = "/streamjury.v1.LedgerService/GetAuditTarget"
+	// LedgerServiceListQuotasProcedure is the fully-qualified name of the LedgerService's ListQuotas
+	// RPC.
+	LedgerServiceListQuotasProcedure = "/streamjury.v1.LedgerService/ListQuotas"
 	// LedgerServiceGetCaseProcedure is the fully-qualified name of the LedgerService's GetCase RPC.
 	LedgerServiceGetCaseProcedure = "/streamjury.v1.LedgerService/GetCase"
 	// LedgerServiceGetCaseLossProcedure is the fully-qualified name of the LedgerService's GetCaseLoss
@@ -166,6 +169,8 @@ type LedgerServiceClient interface {
 	GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error)
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
+	// ListQuotas visits every stream if the network has several sponsors.
+	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
 	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
 	ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error)
@@ -314,6 +319,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetAuditTargetProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetAuditTarget")),
+			connect.WithClientOptions(opts...),
+		),
+		listQuotas: connect.NewClient[v1.ListQuotasRequest, v1.ListQuotasResponse](
+			httpClient,
+			baseURL+LedgerServiceListQuotasProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListQuotas")),
 			connect.WithClientOptions(opts...),
 		),
 		getCase: connect.NewClient[v1.GetCaseRequest, v1.Case](
@@ -470,6 +481,7 @@ type ledgerServiceClient struct {
 	getRunLogs           *connect.Client[v1.GetRunLogsRequest, v1.GetRunLogsResponse]
 	listStreams          *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
 	getAuditTarget       *connect.Client[v1.GetAuditTargetRequest, v1.AuditTarget]
+	listQuotas           *connect.Client[v1.ListQuotasRequest, v1.ListQuotasResponse]
 	getCase              *connect.Client[v1.GetCaseRequest, v1.Case]
 	getCaseLoss          *connect.Client[v1.GetCaseRequest, v1.CaseLoss]
 	listCases            *connect.Client[v1.ListCasesRequest, v1.ListCasesResponse]
@@ -641,6 +653,15 @@ func (c *ledgerServiceClient) ListStreams(ctx context.Context, req *v1.ListStrea
 // GetAuditTarget calls streamjury.v1.LedgerService.GetAuditTarget.
 func (c *ledgerServiceClient) GetAuditTarget(ctx context.Context, req *v1.GetAuditTargetRequest) (*v1.AuditTarget, error) {
 	response, err := c.getAuditTarget.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListQuotas calls streamjury.v1.LedgerService.ListQuotas.
+func (c *ledgerServiceClient) ListQuotas(ctx context.Context, req *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error) {
+	response, err := c.listQuotas.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -854,6 +875,8 @@ type LedgerServiceHandler interface {
 	GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error)
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
+	// ListQuotas visits every stream if the network has several sponsors.
+	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
 	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
 	ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error)
@@ -998,6 +1021,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetAuditTargetProcedure,
 		svc.GetAuditTarget,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetAuditTarget")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListQuotasHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListQuotasProcedure,
+		svc.ListQuotas,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListQuotas")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetCaseHandler := connect.NewUnaryHandlerSimple(
@@ -1168,6 +1197,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListStreamsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAuditTargetProcedure:
 			ledgerServiceGetAuditTargetHandler.ServeHTTP(w, r)
+		case LedgerServiceListQuotasProcedure:
+			ledgerServiceListQuotasHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCaseProcedure:
 			ledgerServiceGetCaseHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCaseLossProcedure:
@@ -1287,6 +1318,10 @@ func (UnimplementedLedgerServiceHandler) ListStreams(context.Context, *v1.ListSt
 
 func (UnimplementedLedgerServiceHandler) GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetAuditTarget is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListQuotas is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error) {

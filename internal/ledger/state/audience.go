@@ -20,7 +20,7 @@ func (s *State) recordAudience(reported *stream, issuerIndex uint32, audience *a
 	}
 	home, others := s.splitAudience(reported.Record)
 	if s.hasOneCounter() {
-		others = nil
+		others, reported.Record.UnweightedCoveredCounts = nil, slices.Clone(audience.UnweightedCoveredCounts)
 	}
 	if !s.rules.sumsIssuerAudiences || s.hasOneCounter() || issuerIndex == home.IssuerIndex {
 		home, reported.Record.AudienceReportedAtMs = report, report.ReportedAtMs

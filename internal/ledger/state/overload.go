@@ -10,7 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// Each sponsor admits subscribers up to its own share of a relay's capacity, so several together can exceed it. The relay
+// This file serves only rules 3. There each sponsor admits subscribers up to its own share of a relay's capacity, so several together can exceed it. The relay
 // must then refuse some, and their receipts state a loss that is not its fault.
 
 // overloadSamplesPerEpoch equals the most reports of an audience in an epoch.

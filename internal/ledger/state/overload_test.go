@@ -43,14 +43,16 @@ func (o overloadScenario) measureDeduction(network *statetest.Network) uint64 {
 	return network.GetRelay(1).Penalties.GetDeductedPay()
 }
 
-func TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse(t *testing.T) {
+// Under rules 4 the quotas keep covered subscribers within the capacity, so idle tickets at two sponsors excuse no loss.
+func TestOnlyRules3ExcuseSubscribersPastTheCapacity(t *testing.T) {
 	for name, scenario := range map[string]overloadScenario{
 		"both at their share":    {ownCount: 75, otherCount: 75, lossPercent: 34},
 		"the larger is refused":  {ownCount: 75, otherCount: 40, lossPercent: 21},
 		"free subscribers count": {ownCount: 75, otherUnweightedCount: 40, lossPercent: 21},
 	} {
 		t.Run(name, func(t *testing.T) {
-			requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool { return scenario.measureDeduction(network) == 0 })
+			requireFixedByLegacyRules3(t, func(_ *testing.T, network *statetest.Network) bool { return scenario.measureDeduction(network) == 0 })
+			require.Positive(t, scenario.measureDeduction(statetest.NewNetwork(t, epochLength)))
 		})
 	}
 }
@@ -63,6 +65,6 @@ func TestOverloadExcusesNoOtherLoss(t *testing.T) {
 		"capacity below one audience": {ownCount: 1000, otherCount: 25, lossPercent: 2},
 		"unconfirmed audience":        {ownCount: 75, otherCount: 75, isOtherIssuerDown: true, lossPercent: 2},
 	} {
-		require.Positive(t, scenario.measureDeduction(statetest.NewNetwork(t, epochLength)), name)
+		require.Positive(t, scenario.measureDeduction(statetest.NewNetworkWithRules(t, epochLength, 3)), name)
 	}
 }

@@ -124,6 +124,6 @@ func (s *State) resizeStream(resized *stream, relayCount uint32) {
 	for _, report := range record.IssuerAudiences {
 		report.SubscriberCounts = protocol.SpreadCounts(report.SubscriberCounts, relayCount)
 	}
-	record.Settings.RelayCount = relayCount
+	record.Settings.RelayCount, record.UnweightedCoveredCounts = relayCount, protocol.SpreadCounts(record.UnweightedCoveredCounts, relayCount)
 	s.setPositionCount(resized, int(relayCount))
 }

@@ -176,6 +176,7 @@ func (s *State) stopStream(closed *stream) {
 	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--
 	s.setTraffic(closed, record.MessagesPerEpoch, nil)
+	record.UnweightedCoveredCounts = nil
 	record.IssuerAudiences = nil
 	record.Status, record.NextPayPerEpoch, record.NextRelayCount = apiv1.StreamStatus_STREAM_STATUS_CLOSING, 0, 0
 	s.markRouteChanged(closed)

@@ -79,6 +79,9 @@ func (s *State) reportAudiences(signer identity.PublicKey, report *apiv1.ReportA
 			return transaction.Reject(transaction.Malformed, "subscriber_counts of stream %d has %d elements, expected %d",
 				audience.StreamId, len(audience.SubscriberCounts), relayCount)
 		}
+		if count := len(audience.UnweightedCoveredCounts); count != 0 && count != len(audience.SubscriberCounts) {
+			return transaction.Reject(transaction.Malformed, "unweighted_covered_counts of stream %d has %d elements, expected 0 or %d", audience.StreamId, count, len(audience.SubscriberCounts))
+		}
 		if audience.WebsocketPercent > 100 {
 			return transaction.Reject(transaction.Malformed, "websocket_percent of stream %d is %d, expected at most 100", audience.StreamId, audience.WebsocketPercent)
 		}

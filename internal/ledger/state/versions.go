@@ -191,6 +191,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.maxRequestCount = maxRequestCount
 		rules.activate = (*State).activateRules4
 		rules.parseTransaction = transaction.ParseStrictly
+		rules.excusesOverload = false
 		return rules
 	}
 	return nil

@@ -2,7 +2,11 @@
 // The ledger replays its history with these values, so a change to one that it reads needs a new rules version.
 package rules
 
-import "time"
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
 
 // The promises.
 const (
@@ -28,8 +32,13 @@ const (
 	RecordLogEvidenceMillis = 16_118
 )
 
-// SubscriberCapacityPercent is the share of a relay's declared capacity that one sponsor's issuers fill with subscribers.
+// SubscriberCapacityPercent is the share of a relay's declared capacity that subscribers' tickets may fill. Auditors have the rest.
 const SubscriberCapacityPercent = 75
+
+// GetCoveredCapacity returns the subscriptions, of all sponsors together, for which a relay with this capacity field is liable.
+func GetCoveredCapacity(declared uint32) int {
+	return (int(protocol.GetRelayCapacity(declared))*SubscriberCapacityPercent + 99) / 100
+}
 
 // Withholding.
 const (

@@ -5,9 +5,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
+// FirstBatchLimit is that of a chain's first stage.
+const FirstBatchLimit = 48
+
 // batchLimits are those of every subscription's limited tickets. Half of the first holds six times the mean window of a
 // fresh sample, and half of the last twice a jury seat's whole budget.
-var batchLimits = [...]uint32{48, 192, 768, 3072}
+var batchLimits = [...]uint32{FirstBatchLimit, 192, 768, 3072}
 
 // getCoveredBatches leaves half of batchLimit for the batches that pass a renewal, or that a broken connection loses.
 func getCoveredBatches(batchLimit uint32) uint64 { return uint64(batchLimit / 2) }

@@ -49,8 +49,10 @@ type Counter struct {
 	// subscriptionCount and loads are exact at each tick, and only rise in between.
 	subscriptionCount int
 	loads             map[protocol.RelayID]*RelayLoad
-	isBilling         bool
-	freeLimit         weighting.FreeLimit
+	// quotas has the relays that the sponsor shares with another.
+	quotas    map[protocol.RelayID]int
+	isBilling bool
+	freeLimit weighting.FreeLimit
 	// maxAccessDuration is the longest on any stream, and stands for the streams without subscribers.
 	maxAccessDuration time.Duration
 	// meanRelayDeliveries is per epoch.

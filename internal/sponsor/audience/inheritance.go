@@ -73,7 +73,7 @@ func (c *Counter) inheritCountsLocked(routes Routes) {
 			counts = protocol.SpreadCounts(counts, uint32(len(a.Positions)))
 		}
 		for index := range a.Positions {
-			a.Positions[index].InheritedCount = int(getCount(counts, index))
+			a.Positions[index].InheritedCount = int(protocol.GetPositionCount(counts, index))
 		}
 		for _, held := range a.subscriptions {
 			held.isResumed = held.isResumed && a.removeInherited(held.slot)

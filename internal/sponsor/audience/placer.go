@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 type streamAccount struct {
@@ -182,7 +183,7 @@ func lacksTransport(request Request, slot protocol.Slot) bool {
 func (p *Placer) openRoomLocked(route *apiv1.StreamRoute, relay *apiv1.RelayEndpoint) *relayRoom {
 	id := protocol.RelayID(relay.GetRelayId())
 	if p.rooms[id] == nil {
-		count := divideRoom(getFullQuota(relay), len(route.GetIssuerAddresses()))
+		count := divideRoom(rules.GetCoveredCapacity(relay.GetCapacity()), len(route.GetIssuerAddresses()))
 		p.rooms[id] = &relayRoom{count, count}
 	}
 	return p.rooms[id]

@@ -1,7 +1,6 @@
 package audience_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/sponsor/audience/audiencetest"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // countCovered returns, by relay ID, the subscribers for which a relay of the current route is liable.
@@ -139,20 +137,6 @@ func TestVacancyMakesNoOtherRelayLiable(t *testing.T) {
 	require.True(t, s.Subscribe(s.NewSubscriber(1, 1000)).IsBestEffort)
 	s.Routes[1] = filled
 	require.Equal(t, [7]int{0, 15, 15, 15, 15, 100}, renewAll())
-}
-
-func TestSponsorsTogetherKeepToARelaysCapacity(t *testing.T) {
-	const capacity, relayCount = 100, 5
-	coveredCount := 0
-	for range 2 {
-		s := audiencetest.NewSponsor(1, capacity)
-		coveredCount += countCovered(s, s.AddSubscribers(capacity*relayCount, 1, 1000))[1]
-	}
-	var violation error
-	if coveredCount > capacity {
-		violation = fmt.Errorf("a relay with a capacity of %d is liable for %d subscribers", capacity, coveredCount)
-	}
-	expectedfailure.Require(t, "sponsors-exceed-capacity", violation, `liable for \d+ subscribers`)
 }
 
 func TestStreamWithoutRelaysCoversItsSubscribers(t *testing.T) {

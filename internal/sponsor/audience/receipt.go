@@ -89,7 +89,7 @@ func (c *Counter) measureStreamLoad(route *apiv1.StreamRoute) (load withholding.
 		Positions: make([]withholding.PositionLoad, len(relays)),
 	}
 	for index, relay := range relays {
-		count := float64(getCount(reported.subscriberCounts, index))
+		count := float64(protocol.GetPositionCount(reported.subscriberCounts, index))
 		load.Positions[index] = withholding.PositionLoad{Relay: protocol.RelayID(relay.GetRelayId()), SubscriberCount: count, BilledCount: count}
 	}
 	if c.isCounting && c.hasInherited {

@@ -122,10 +122,10 @@ func (c *Counter) addStreamLoadLocked(route *apiv1.StreamRoute) (deliveries floa
 	if c.isCounting {
 		a = c.openAudienceLocked(route)
 		a.countedRoute = route
-		reported.subscriberCounts, _ = a.getWeightedCounts()
+		reported.subscriberCounts, _, _ = a.getWeightedCounts()
 	}
 	for index, relay := range route.GetRelays() {
-		load, weightedCount := c.openLoadLocked(relay), getCount(reported.subscriberCounts, index)
+		load, weightedCount := c.openLoadLocked(relay), protocol.GetPositionCount(reported.subscriberCounts, index)
 		load.AddStream(float64(weightedCount), reported.messagesPerEpoch)
 		if a == nil {
 			load.ticketCount += int(weightedCount)

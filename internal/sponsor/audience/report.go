@@ -14,15 +14,8 @@ type reportedTraffic struct {
 	// expiredRate is the ledger's rate if the publisher no longer confirms it, and otherwise 0. It counts as
 	// messagesPerEpoch, except while the relays show that the publisher has stopped.
 	expiredRate                                       uint64
-	subscriberCounts                                  []uint32
+	subscriberCounts, unweightedCoveredCounts         []uint32
 	unweightedCount, webSocketPercent, coveredPercent uint32
-}
-
-func getCount(counts []uint32, position int) uint32 {
-	if position >= len(counts) {
-		return 0
-	}
-	return counts[position]
 }
 
 // SetReported takes the ledger's records of the sponsor's open streams.
@@ -33,7 +26,7 @@ func (c *Counter) SetReported(streams []*apiv1.Stream, routes Routes) {
 	for _, stream := range streams {
 		id := protocol.StreamID(stream.GetId())
 		figures := reportedTraffic{
-			messagesPerEpoch: stream.GetMessagesPerEpoch(), subscriberCounts: stream.GetSubscriberCounts(),
+			messagesPerEpoch: stream.GetMessagesPerEpoch(), subscriberCounts: stream.GetSubscriberCounts(), unweightedCoveredCounts: stream.GetUnweightedCoveredCounts(),
 			unweightedCount: stream.GetUnweightedSubscriberCount(), webSocketPercent: stream.GetWebsocketPercent(), coveredPercent: stream.GetCoveredPercent(),
 		}
 		if stream.GetRateReportedAtMs() != 0 && !stream.GetStanding().GetIsRateCurrent() {
@@ -57,18 +50,20 @@ func (c *Counter) ListDueReports(tick int, routes Routes) (due []*apiv1.Audience
 		}
 		a.setPositionCount(len(routes[stream].GetRelays()))
 		a.UpdateWeights(c.freeLimit)
-		counts, unweightedCount := a.getWeightedCounts()
+		counts, coveredCounts, unweightedCount := a.getWeightedCounts()
 		reported := c.reported[stream]
 		isDue := func(reported, current uint32) bool {
 			return traffic.IsReportDue(tick, uint64(reported), uint64(current))
 		}
 		hasChanged := isDue(reported.unweightedCount, unweightedCount) || isDue(reported.webSocketPercent, a.webSocketPercent) || isDue(reported.coveredPercent, a.coveredPercent)
 		for position, count := range counts {
-			hasChanged = hasChanged || isDue(getCount(reported.subscriberCounts, position), count)
+			hasChanged = hasChanged || isDue(protocol.GetPositionCount(reported.subscriberCounts, position), count) ||
+				isDue(protocol.GetPositionCount(reported.unweightedCoveredCounts, position), protocol.GetPositionCount(coveredCounts, position))
 		}
 		if hasChanged {
 			due = append(due, &apiv1.Audience{
 				StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount, WebsocketPercent: a.webSocketPercent, CoveredPercent: a.coveredPercent,
+				UnweightedCoveredCounts: coveredCounts,
 			})
 		}
 	})
@@ -81,7 +76,7 @@ func (c *Counter) MarkReported(audiences []*apiv1.Audience) {
 	defer c.mutex.Unlock()
 	for _, audience := range audiences {
 		figures := c.reported[protocol.StreamID(audience.GetStreamId())]
-		figures.subscriberCounts, figures.unweightedCount = audience.GetSubscriberCounts(), audience.GetUnweightedCount()
+		figures.subscriberCounts, figures.unweightedCoveredCounts, figures.unweightedCount = audience.GetSubscriberCounts(), audience.GetUnweightedCoveredCounts(), audience.GetUnweightedCount()
 		figures.webSocketPercent, figures.coveredPercent = audience.GetWebsocketPercent(), audience.GetCoveredPercent()
 		c.reported[protocol.StreamID(audience.GetStreamId())] = figures
 	}

@@ -161,13 +161,17 @@ func (a *streamAudience) removeExpired(now protocol.Timestamp, payPerEpoch uint6
 	})
 }
 
-// getWeightedCounts returns the subscribers at each position that count toward the audit's weights, and the number of
-// those that do not.
-func (a *streamAudience) getWeightedCounts() (counts []uint32, unweightedCount uint32) {
-	counts, unweightedCount = make([]uint32, len(a.Positions)), uint32(a.bestEffortCount)
+// getWeightedCounts returns the subscribers at each position that count toward the audit's weights, the other covered ones
+// (nil if there is none), and the sum of those and the best-effort ones.
+func (a *streamAudience) getWeightedCounts() (counts, coveredCounts []uint32, unweightedCount uint32) {
+	counts, coveredCounts = make([]uint32, len(a.Positions)), make([]uint32, len(a.Positions))
 	for index, position := range a.Positions {
 		counts[index] = uint32(position.GetWeightedCount())
-		unweightedCount += uint32(position.BilledCount+position.InheritedCount+position.FreeCount) - counts[index]
+		coveredCounts[index] = uint32(position.BilledCount+position.InheritedCount+position.FreeCount) - counts[index]
+		unweightedCount += coveredCounts[index]
 	}
-	return counts, unweightedCount
+	if unweightedCount == 0 {
+		coveredCounts = nil
+	}
+	return counts, coveredCounts, unweightedCount + uint32(a.bestEffortCount)
 }

@@ -11,9 +11,16 @@ import (
 // freeQuotaPercent is the part of a quota that free accounts can fill where the sponsor bills.
 const freeQuotaPercent = 67
 
-// getFullQuota returns the subscriptions for which relay is liable to a sponsor that has it alone. Audit tickets have the rest of its capacity.
-func getFullQuota(relay *apiv1.RelayEndpoint) int {
-	return (int(protocol.GetRelayCapacity(relay.GetCapacity()))*rules.SubscriberCapacityPercent + 99) / 100
+// SetQuotas takes the ledger's quotas. With isOffline they are older than the lifetime of a report.
+func (c *Counter) SetQuotas(quotas []*apiv1.Quota, isOffline bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.quotas = make(map[protocol.RelayID]int, len(quotas))
+	for _, quota := range quotas {
+		if c.quotas[protocol.RelayID(quota.GetRelayId())] = int(quota.GetCount()); isOffline {
+			c.quotas[protocol.RelayID(quota.GetRelayId())] = int(quota.GetOfflineCount())
+		}
+	}
 }
 
 func (c *Counter) listTermsLocked(streamIDs []uint32, routes Routes) *apiv1.CountSightingsResponse {
@@ -39,7 +46,10 @@ func (c *Counter) listTermsLocked(streamIDs []uint32, routes Routes) *apiv1.Coun
 }
 
 func (c *Counter) measureRoomLocked(relay *apiv1.RelayEndpoint, load *RelayLoad) *apiv1.RelayRoom {
-	quota, uncountedRoom := getFullQuota(relay), max(0, c.limits.MaxSubscriptions-c.subscriptionCount)
+	quota, uncountedRoom := rules.GetCoveredCapacity(relay.GetCapacity()), max(0, c.limits.MaxSubscriptions-c.subscriptionCount)
+	if shared, isShared := c.quotas[protocol.RelayID(relay.GetRelayId())]; isShared {
+		quota = min(quota, shared)
+	}
 	room := &apiv1.RelayRoom{RelayId: relay.GetRelayId(), BilledCount: int32(min(quota-load.ticketCount, uncountedRoom))}
 	if room.FreeCount = room.BilledCount; c.isBilling {
 		room.FreeCount = int32(min(quota*freeQuotaPercent/100-load.ticketCount, uncountedRoom))

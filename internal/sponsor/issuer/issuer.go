@@ -161,6 +161,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.followCounter(ctx) })
 	tasks.Go(func() { i.sendSightings(ctx) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
+	tasks.Go(func() { i.followQuotas(ctx) })
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
 		i.counter.RunTick(routes.Routes, now)

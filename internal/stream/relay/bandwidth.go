@@ -6,6 +6,8 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
 // byteRateWindow is the time constant of a stream's mean rate. Backpressure handles shorter bursts.
@@ -19,6 +21,8 @@ type liveDemand struct {
 	byteCount, subscriberCount int64
 	// recentBytes counts each batch with the decay since its publication. It is the estimate for a stream without subscribers.
 	recentBytes int64
+	// unmeteredBytes are those of the subscribers that byteCount and subscriberCount omit.
+	unmeteredBytes int64
 }
 
 func (d *liveDemand) recordBatch(size int, age time.Duration) {
@@ -44,20 +48,31 @@ func (sub *subscriber) countDemandLocked() {
 		return // The feed's start is not yet known.
 	}
 	byteCount := st.batchBytes - sub.countedBytes
-	if sub.countedBytes = st.batchBytes; !sub.isLive || sub.access.batchLimit > 0 {
+	if sub.countedBytes = st.batchBytes; !sub.isLive || sub.isPaused() {
 		return
 	}
 	if sub.startedAfter >= st.log.GetFloor() {
 		byteCount = min(byteCount, int64(st.log.GetBytesAfter(sub.startedAfter)))
 	}
-	st.demand.byteCount += byteCount
+	if sub.isUnmetered() {
+		st.demand.unmeteredBytes += byteCount
+	} else {
+		st.demand.byteCount += byteCount
+	}
 }
 
-// recordDemand runs once between two measurements. It omits a limited ticket, which is never shed.
+// isUnmetered is true in the first stage of a covered ticket, so that a relay at its bandwidth still serves a sample. It is
+// also true for a limited ticket that receives nothing, which would otherwise outrank subscribers at no cost.
+func (sub *subscriber) isUnmetered() bool {
+	limit := sub.access.batchLimit
+	return limit > 0 && (limit <= ticket.FirstBatchLimit && !sub.access.isBestEffort || sub.isPaused() || sub.firstMode == nil && !sub.isLive)
+}
+
+// recordDemand runs once between two measurements.
 func (sub *subscriber) recordDemand() {
 	sub.stream.mutex.Lock()
 	defer sub.stream.mutex.Unlock()
-	if sub.countDemandLocked(); sub.access.batchLimit == 0 {
+	if sub.countDemandLocked(); !sub.isUnmetered() {
 		sub.stream.demand.subscriberCount++
 	}
 }
@@ -68,16 +83,19 @@ type bandwidthMeter struct {
 	// batchBytes has the totals of the last two measurements, the latest first.
 	batchBytes map[*stream][2]int64
 	byteRates  map[protocol.StreamID]float64
+	// unmeteredByteRate is the sum for all unmetered subscriptions.
+	unmeteredByteRate float64
 }
 
 func (m *bandwidthMeter) measureStreams(streams []*stream, now time.Time) {
 	decay := getRateDecay(now.Sub(m.measuredAt))
-	next := bandwidthMeter{now, make(map[*stream][2]int64, len(streams)), make(map[protocol.StreamID]float64, len(streams))}
+	next := bandwidthMeter{now, make(map[*stream][2]int64, len(streams)), make(map[protocol.StreamID]float64, len(streams)), m.unmeteredByteRate * decay}
 	for _, st := range streams {
 		st.mutex.Lock()
 		next.batchBytes[st] = [2]int64{st.batchBytes, m.batchBytes[st][0]}
 		// The demand includes subscribers that have left, and may begin before the last measurement.
 		byteCount := min(st.batchBytes-m.batchBytes[st][1], st.demand.getBytesPerSubscriber())
+		next.unmeteredByteRate += float64(st.demand.unmeteredBytes) / byteRateWindow.Seconds()
 		st.demand = liveDemand{}
 		st.mutex.Unlock()
 		next.byteRates[st.id] = m.byteRates[st.id]*decay + float64(byteCount)/byteRateWindow.Seconds()
@@ -85,12 +103,14 @@ func (m *bandwidthMeter) measureStreams(streams []*stream, now time.Time) {
 	*m = next
 }
 
-// shedTraffic closes subscriptions beyond Limits.LiveBytesPerSecond, which would make the relay late for all.
+// shedTraffic closes subscriptions beyond Limits.LiveBytesPerSecond, which would make the relay late for all. Anyone with
+// a ticket can cause unmetered traffic, so that displaces at most the auditors' share of the limit.
 func (s *Server) shedTraffic(meter *bandwidthMeter) {
 	meter.measureStreams(s.listStreams(), s.config.Now())
+	limit := float64(s.config.Limits.LiveBytesPerSecond)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, removed := range s.subscribers.ShedTraffic(meter.byteRates, float64(s.config.Limits.LiveBytesPerSecond)) {
+	for _, removed := range s.subscribers.ShedTraffic(meter.byteRates, max(limit-meter.unmeteredByteRate, limit*rules.SubscriberCapacityPercent/100)) {
 		removed.postClose(errNoBandwidth)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
@@ -21,6 +22,41 @@ func TestRelayAtItsBandwidthStillServesASample(t *testing.T) {
 	_, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{})
 	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
 	f.subscribeAs(0, f.limitCredentials(f.newCredentials(), 1, 3), startLatest).expectFrames(batches...)
+	older.expectFrames(batches...)
+	older.expectIdle()
+}
+
+func TestLimitedTicketsPastTheFirstStageTakeBandwidth(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 250}))
+	publisher := f.startPublisher(0)
+	subscribe := func(batchLimit uint32) *client {
+		return f.subscribeAs(0, f.limitCredentials(f.newCredentials(), 1, batchLimit), &apiv1.SetMode{})
+	}
+	older, younger := subscribe(3072), subscribe(192)
+	f.subscribeAs(0, f.limitCredentials(f.newCredentials(), 1, 192), repairOnly) // It receives nothing, and displaces nobody.
+	f.waitForMeasurement()
+	batches := signBatches(publisher.run, 1, 10_000)
+	publisher.publishFrames(batches...)
+	older.skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
+	_, err := f.trySubscribe(0, f.limitCredentials(f.newCredentials(), 1, 3072), &apiv1.Subscribe{})
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
+	younger.expectFrames(batches...)
+	younger.expectIdle()
+}
+
+func TestFirstStagesDisplaceAtMostAQuarterOfTheBandwidth(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{LiveBytesPerSecond: 380})) // One subscription takes 170.
+	publisher := f.startPublisher(0)
+	older, newer := f.subscribeAt(0, &apiv1.SetMode{}), f.subscribeAt(0, &apiv1.SetMode{})
+	for range 20 {
+		f.subscribeAs(0, f.limitCredentials(f.newCredentials(), 1, ticket.FirstBatchLimit), &apiv1.SetMode{})
+	}
+	batches := signBatches(publisher.run, 1, 10_000)
+	publisher.publishFrames(batches...)
+	newer.skipToClose(apiv1.CloseCode_CLOSE_CODE_OVERLOADED)
+	f.waitForMeasurement()
 	older.expectFrames(batches...)
 	older.expectIdle()
 }

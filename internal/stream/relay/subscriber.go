@@ -19,8 +19,11 @@ var errReplaced = newRefusal(apiv1.CloseCode_CLOSE_CODE_REPLACED, "the same key 
 type subscriber struct {
 	feed
 	// access changes only on the shard with stream.mutex held.
-	access    access
+	access access
+	// firstMode is nil once it is acknowledged.
 	firstMode *apiv1.SetMode
+	// admitted is the subscriber's entry in Server.subscribers.
+	admitted admission.Request
 	// revocationVersion is that of the last list against which access was tested.
 	revocationVersion uint64
 	// isRedundant is Subscribe.redundant, or the last Ping.redundant.
@@ -68,8 +71,8 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	}
 	c.shard = st.pickShard()
 	return &subscriber{
-		feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode(), isRedundant: request.GetRedundant(),
-		revocationVersion: revocationVersion,
+		feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: cmp.Or(request.GetMode(), new(apiv1.SetMode)),
+		isRedundant: request.GetRedundant(), revocationVersion: revocationVersion,
 	}, nil
 }
 
@@ -88,7 +91,7 @@ func (sub *subscriber) start() error {
 // register replaces the key's earlier connection, and counts the subscriber against the relay's capacity.
 func (sub *subscriber) register() error {
 	s, st := sub.stream.server, sub.stream
-	request := sub.newCapacityRequest()
+	sub.admitted = sub.newCapacityRequest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	st.mutex.Lock()
@@ -98,11 +101,11 @@ func (sub *subscriber) register() error {
 		replaced.isReplaced.Store(true)
 		replaced.postClose(errReplaced)
 	}
-	if !s.subscribers.ReserveBandwidth(request) {
+	if !s.subscribers.ReserveBandwidth(sub.admitted) {
 		return errNoBandwidth
 	}
 	limit := cmp.Or(s.config.Limits.MaxConnections, s.declaredCapacity)
-	if displaced, isFull := s.subscribers.Admit(sub, request, limit); displaced == sub {
+	if displaced, isFull := s.subscribers.Admit(sub, sub.admitted, limit); displaced == sub {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "relay has its limit of %d subscriptions", limit)
 	} else if isFull {
 		displaced.postClose(newRefusal(apiv1.CloseCode_CLOSE_CODE_DISPLACED, "relay has its limit of %d subscriptions, and admitted one of higher priority", limit))
@@ -116,7 +119,7 @@ func (sub *subscriber) register() error {
 func (sub *subscriber) newCapacityRequest() admission.Request {
 	s, r := sub.stream.server, sub.stream.route.Load()
 	request := admission.Request{Sponsor: protocol.SponsorID(r.GetSponsorId()), Stream: sub.stream.id, Pay: r.GetPayPerEpoch() / uint64(len(r.GetRelays()))}
-	request.IsLimited = sub.access.batchLimit > 0
+	request.BatchLimit, request.IsUnmetered = sub.access.batchLimit, sub.isUnmetered()
 	holder := r.GetRelays()[protocol.GetPrimaryPosition(sub.access.slot, len(r.GetRelays()))]
 	switch isHolder := bytes.Equal(holder.GetNodeKey(), s.nodeKey[:]); {
 	case sub.isRedundant:
@@ -131,6 +134,22 @@ func (sub *subscriber) newCapacityRequest() admission.Request {
 		request.Priority = admission.Backup
 	}
 	return request
+}
+
+// updateAdmission follows a change of the ticket, the mode or the route.
+func (sub *subscriber) updateAdmission() error {
+	s, request, wasUnmetered := sub.stream.server, sub.newCapacityRequest(), sub.admitted.IsUnmetered
+	if request == sub.admitted {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if wasUnmetered && !s.subscribers.ReserveBandwidth(request) {
+		return errNoBandwidth
+	}
+	sub.admitted = request
+	s.subscribers.Update(sub, request)
+	return nil
 }
 
 func (sub *subscriber) stop() {
@@ -155,7 +174,7 @@ func (sub *subscriber) checkTimeouts(now time.Time) (err error) {
 		sub.stream.recordBacklog(now)
 	}
 	sub.revocationVersion, err = sub.stream.checkRevocation(sub.access, sub.revocationVersion, now)
-	return cmp.Or(err, sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now))
+	return cmp.Or(err, sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now), sub.updateAdmission())
 }
 
 func (sub *subscriber) handleFrames(frames []wire.Frame) error {
@@ -197,12 +216,11 @@ func (sub *subscriber) handleFrame(frame wire.Frame) error {
 }
 
 func (sub *subscriber) handlePing(ping *apiv1.Ping) error {
-	if s := sub.stream.server; ping.Redundant != nil {
+	if ping.Redundant != nil {
 		sub.isRedundant = ping.GetRedundant()
-		request := sub.newCapacityRequest()
-		s.mutex.Lock()
-		s.subscribers.Update(sub, request)
-		s.mutex.Unlock()
+		if err := sub.updateAdmission(); err != nil {
+			return err
+		}
 	}
 	return sub.answerPing(ping)
 }
@@ -221,7 +239,7 @@ func (sub *subscriber) acknowledgeMode(mode *apiv1.SetMode) error {
 	if err != nil {
 		return err
 	}
-	if sub.isLive {
+	if sub.firstMode = nil; sub.isLive {
 		sub.stream.attachCursor(sub.access.subscriberKey)
 	}
 	if r := sub.stream.route.Load(); sub.access.subscriberKey == r.serviceKey {
@@ -246,19 +264,12 @@ func (sub *subscriber) renewTicket(renewal *apiv1.Renew) error {
 			return err
 		}
 	}
-	wasLimited := sub.access.batchLimit > 0
-	sub.batchLimit = st.openBatchLimit(granted)
+	limit := st.openBatchLimit(granted)
 	st.mutex.Lock()
-	sub.access = granted
+	sub.countDemandLocked()
+	sub.access, sub.batchLimit = granted, limit
 	st.mutex.Unlock()
-	request := sub.newCapacityRequest()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if wasLimited && !s.subscribers.ReserveBandwidth(request) {
-		return errNoBandwidth
-	}
-	s.subscribers.Update(sub, request)
-	return nil
+	return sub.updateAdmission()
 }
 
 func (sub *subscriber) handleReceipt(receipt *apiv1.Receipt) error {

@@ -17,7 +17,7 @@ and refuses the rest, who read from their backups and send receipts. Renewals do
 | The same in a pool of eight | none; it held the position for a tenth of an epoch |
 
 **Cause.** `renewLease` (internal/issuer/audience_table.go) checks the capacity only for a new slot. A held slot maps to another relay when the number of positions changes or
-its position is vacant. The ledger counts a vacant position's subscribers at no relay, and excuses overload only with [several sponsors](../sponsors-exceed-capacity.md).
+its position is vacant. The ledger counts a vacant position's subscribers at no relay, and excuses overload only with [several sponsors](sponsors-exceed-capacity.md).
 
 **Wrong guess.** Lowering the count from 5 to 3 among equal relays, with 370 subscribers and room for 300, burned nothing. A subscriber that no backup serves counts no loss.
 

@@ -10,7 +10,7 @@ Status: fixed
 3% of a small relay's pay in the next epoch. Before that fix the test saw 5% to 17%.
 
 **Cause.** The displaced subscribers exceed the remaining capacity, and keep their grants until they renew. Those that a full relay refuses read from the returned one, and send receipts.
-The ledger excuses overload only with [several sponsors](../sponsors-exceed-capacity.md).
+The ledger excuses overload only with [several sponsors](sponsors-exceed-capacity.md).
 
 **Failed attempt.** The issuer refused the receipts of each lease that it had put on a relay beyond its share, until a lease duration after that. Two of four runs still withheld 3%.
 A tick counts a lease at its slot's primary, not at the one in its grant, so a relay probably looks free while displaced subscribers still fill it.

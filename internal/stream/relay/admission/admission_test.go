@@ -85,13 +85,13 @@ func TestGreedyHoldersLeaveSlotsForANewOne(t *testing.T) {
 }
 
 func TestFullRelayAdmitsALimitedTicket(t *testing.T) {
-	for _, isFloodLimited := range []bool{false, true} {
+	for _, floodBatchLimit := range []uint32{0, 48} {
 		capacity := admission.NewCapacity[int]()
 		for index := range 1000 {
-			capacity.Admit(index, admission.Request{Priority: admission.Primary, IsLimited: isFloodLimited}, 100)
+			capacity.Admit(index, admission.Request{Priority: admission.Primary, BatchLimit: floodBatchLimit}, 100)
 		}
 		const auditor = -1
-		removed, _ := capacity.Admit(auditor, admission.Request{Priority: admission.Primary, IsLimited: true}, 100)
+		removed, _ := capacity.Admit(auditor, admission.Request{Priority: admission.Primary, BatchLimit: 48}, 100)
 		require.NotEqual(t, auditor, removed)
 		require.Equal(t, 100, capacity.GetCount())
 	}
@@ -100,7 +100,7 @@ func TestFullRelayAdmitsALimitedTicket(t *testing.T) {
 func TestTrafficIsShedFromTheFloodedStream(t *testing.T) {
 	capacity, byteRates := admission.NewCapacity[int](), map[protocol.StreamID]float64{1: 100, 2: 1}
 	fast, slow := admission.Request{Stream: 1, Priority: admission.Primary}, admission.Request{Stream: 2, Priority: admission.Primary}
-	sample := admission.Request{Stream: 1, Priority: admission.Primary, IsLimited: true}
+	sample := admission.Request{Stream: 1, Priority: admission.Primary, BatchLimit: 48, IsUnmetered: true}
 	for index, request := range []admission.Request{{Stream: 1, Priority: admission.Backup}, fast, fast, fast, fast, sample, slow} {
 		capacity.Admit(index, request, 100)
 	}
@@ -114,6 +114,20 @@ func TestTrafficIsShedFromTheFloodedStream(t *testing.T) {
 	require.Empty(t, capacity.ShedTraffic(byteRates, 201))
 	require.True(t, capacity.ReserveBandwidth(fast))
 	require.False(t, capacity.ReserveBandwidth(fast))
+}
+
+func TestOlderStagesAreShedBeforeASample(t *testing.T) {
+	capacity, byteRates := admission.NewCapacity[int](), map[protocol.StreamID]float64{0: 100}
+	newRequest := func(limit uint32) admission.Request {
+		return admission.Request{Priority: admission.Primary, BatchLimit: limit}
+	}
+	for index, limit := range []uint32{3072, 0, 192, 3072, 768} {
+		capacity.Admit(index, newRequest(limit), 100)
+	}
+	require.Equal(t, []int{1, 3, 0}, capacity.ShedTraffic(byteRates, 200))
+	require.False(t, capacity.ReserveBandwidth(newRequest(3072)), "a removed subscription returns")
+	require.False(t, capacity.ReserveBandwidth(newRequest(768)))
+	require.True(t, capacity.ReserveBandwidth(newRequest(192)))
 }
 
 func TestRedundantFeedYieldsItsBandwidth(t *testing.T) {
@@ -157,7 +171,8 @@ func TestBandwidthIsRefusedExactlyToASubscriptionThatWouldBeShed(t *testing.T) {
 		stream := rapid.IntRange(0, 3).Draw(t, "stream")
 		return admission.Request{
 			Sponsor: protocol.SponsorID(stream % 2), Stream: protocol.StreamID(stream), Pay: uint64(stream),
-			Priority: admission.Priority(rapid.IntRange(0, int(admission.Primary)).Draw(t, "priority")), IsLimited: rapid.IntRange(0, 4).Draw(t, "ticket") == 4,
+			Priority:   admission.Priority(rapid.IntRange(0, int(admission.Primary)).Draw(t, "priority")),
+			BatchLimit: rapid.SampledFrom([]uint32{0, 192, 768}).Draw(t, "limit"), IsUnmetered: rapid.IntRange(0, 4).Draw(t, "ticket") == 4,
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {

@@ -29,8 +29,10 @@ type Request struct {
 	// Pay is what the relay earns for the stream in an epoch.
 	Pay      uint64
 	Priority Priority
-	// IsLimited is true for a limited ticket, with which every sample starts.
-	IsLimited bool
+	// BatchLimit is above 0 for a limited ticket, with which every sample starts. It rises with the subscription's age.
+	BatchLimit uint32
+	// IsUnmetered exempts the subscription from ShedTraffic.
+	IsUnmetered bool
 }
 
 func (r Request) getWeight() float64 { return float64(max(r.Pay, 1)) }
@@ -69,8 +71,8 @@ type streamShare struct {
 	subscriptions [priorityCount]list.List
 	// byteRate is what one subscription receives a second.
 	byteRate float64
-	// unlimitedCounts counts, by priority, the subscriptions that ShedTraffic may remove.
-	unlimitedCounts [priorityCount]int
+	// meteredCounts counts the subscriptions that ShedTraffic may remove.
+	meteredCounts map[rank]int
 }
 
 // NewCapacity returns a Capacity without subscriptions.
@@ -89,7 +91,7 @@ func (c *Capacity[Subscription]) Admit(subscription Subscription, request Reques
 		var sponsor *sponsorShare
 		if sponsor, isFull = findMostLoaded(c.sponsors, request.Sponsor, priority); isFull {
 			stream, _ := findMostLoaded(sponsor.streams, request.Stream, priority)
-			if removed = stream.subscriptions[priority].Back().Value.(Subscription); request.IsLimited {
+			if removed = stream.subscriptions[priority].Back().Value.(Subscription); request.BatchLimit > 0 {
 				removed = stream.subscriptions[priority].Front().Value.(Subscription)
 			}
 			c.Remove(removed)
@@ -116,8 +118,8 @@ func (c *Capacity[Subscription]) Remove(subscription Subscription) {
 	sponsor := c.sponsors[removed.Sponsor]
 	stream := sponsor.streams[removed.Stream]
 	stream.subscriptions[removed.Priority].Remove(removed.element)
-	if !removed.IsLimited {
-		stream.unlimitedCounts[removed.Priority]--
+	if !removed.IsUnmetered {
+		stream.meteredCounts[removed.getRank()]--
 	}
 	stream.addCount(removed.Priority, -1)
 	sponsor.addCount(removed.Priority, -1)
@@ -138,14 +140,14 @@ func (c *Capacity[Subscription]) addEntry(subscription Subscription, request Req
 	}
 	stream := sponsor.streams[request.Stream]
 	if stream == nil {
-		stream = &streamShare{byteRate: c.byteRates[request.Stream]}
+		stream = &streamShare{byteRate: c.byteRates[request.Stream], meteredCounts: map[rank]int{}}
 		sponsor.streams[request.Stream] = stream
 	}
 	weight := request.getWeight()
 	sponsor.weight += weight - stream.weight
 	stream.weight = weight
-	if !request.IsLimited {
-		stream.unlimitedCounts[request.Priority]++
+	if !request.IsUnmetered {
+		stream.meteredCounts[request.getRank()]++
 	}
 	stream.addCount(request.Priority, 1)
 	sponsor.addCount(request.Priority, 1)

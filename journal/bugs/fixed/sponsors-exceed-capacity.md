@@ -1,10 +1,8 @@
 # Several sponsors together exceed a relay's capacity
 
-Status: open
+Status: fixed
 
-Known issue (Honest relays): Several sponsors together can exceed a relay's capacity. The refused subscribers' receipts withhold its pay if the ledger's audiences do not show the excess.
-
-**Found by.** A review of [relay admission](../relay-admission.md).
+**Found by.** A review of [relay admission](../../relay-admission.md).
 
 **Symptom.** Two sponsors' issuers admitted 750 subscribers to five relays with a capacity of 100 each. A full relay refuses or displaces the
 rest, and their receipts can withhold its pay. It still admits every sample, so jurors and sentinels are served.
@@ -46,12 +44,7 @@ subscribers. Each is worse than this bug, in which a relay refuses only when rea
 at two sponsors let it refuse, without loss of pay, the share of real subscribers that they would have displaced. An honest relay under
 real connections gives the same reports.
 
-**What remains.** Each sponsor's [quota](../../docs/admission.md#quotas) is still 75%, so together they cover more than the capacity, and the refused subscribers read from their backups. Nothing is excused for
-subscribers that the ledger does not count: those of the time before a report, and of a long ledger outage.
-If the refused ones are billed more often than the rest, the difference is withheld too.
+**Fix.** Under rules 4 the sponsors [share one quota](../../shared-quotas.md), and the excuse is gone.
 
-**Next step.** A ticket past a quota is now best effort and no longer refused, which removes the objection to the first two quotas above. The ledger could put each sponsor's share
-of `divideCapacity` into its routes. The excuse could then go.
-
-**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/sponsor/audience is an expected failure. `TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse` and
-`TestOverloadExcusesNoOtherLoss` in internal/ledger/state cover the pay.
+**Tests.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/sponsor/audience, `TestQuotasAndHeldTicketsNeverPassTheCapacity` in internal/ledger/figures, and
+`TestIssuerKeepsToItsQuotaBesideAnotherSponsor` in internal/daemon/sponsornode.
