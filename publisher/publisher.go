@@ -74,7 +74,8 @@ type Config struct {
 	// StateDirectory lets the publisher start while the ledger is down, and shows that a crashed predecessor on this host has
 	// stopped. One process uses it at a time.
 	StateDirectory string
-	// StreamNames selects the streams to publish. Empty selects, and takes over, every stream of Key.
+	// StreamNames selects the streams to publish. One that ends with "*" selects, and takes over, every stream of Key with that
+	// prefix, now or later. Empty is the same as "*".
 	StreamNames []string
 	// BatchInterval is how long a message may wait for others to share its signature and its writes, up to 100 ms. An
 	// idle publisher sends at once. The default is 1.5 ms. A stream that no relay keeps up with uses 100 ms.
@@ -94,6 +95,9 @@ func (c *Config) applyDefaults() error {
 		c.Now = time.Now
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if len(c.StreamNames) == 0 {
+		c.StreamNames = []string{"*"}
+	}
 	c.BatchInterval, c.BufferSize = cmp.Or(c.BatchInterval, publishercore.DefaultBatchInterval), cmp.Or(c.BufferSize, defaultBufferSize)
 	switch {
 	case c.Ledger == nil || c.Key.IsZero():
@@ -123,6 +127,11 @@ type Publisher struct {
 	openedAt time.Time
 	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
 	hasCachedNames atomic.Bool
+
+	// wildcards are those of Config.StreamNames.
+	wildcards []string
+	// foundIDs maps a name to its StreamID, because the search in FindStream takes linear time.
+	foundIDs sync.Map
 
 	// mutex guards the next ten fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
@@ -188,6 +197,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 			Now: config.Now, Logger: config.Logger,
 		}),
 	}
+	p.wildcards = slices.DeleteFunc(slices.Clone(config.StreamNames), func(name string) bool { return !protocol.IsWildcard(name) })
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.endStreams)
 	p.tasks.Go(func() {
@@ -214,6 +224,11 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 // FindStream returns the ID of the published stream called name. If a stream of Config.StreamNames has been closed, it
 // takes over the one that has the name now.
 func (p *Publisher) FindStream(name string) (StreamID, error) {
+	if id, wasFound := p.foundIDs.Load(name); wasFound {
+		if found := p.findPublishedStream(id.(StreamID)); found != nil {
+			return found.id, nil
+		}
+	}
 	listNamed := func() []*stream {
 		return slices.DeleteFunc(p.listStreams(), func(stream *stream) bool { return stream.name != name })
 	}
@@ -225,6 +240,7 @@ func (p *Publisher) FindStream(name string) (StreamID, error) {
 	if len(streams) != 1 {
 		return 0, fmt.Errorf("%w: key %s publishes %d open streams called %q, expected 1", ErrUnknownStream, p.config.Key.Public(), len(streams), name)
 	}
+	p.foundIDs.Store(name, streams[0].id)
 	return streams[0].id, nil
 }
 

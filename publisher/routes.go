@@ -34,7 +34,7 @@ func (p *Publisher) waitForRoutes(ctx context.Context) (*view.Snapshot, error) {
 		for _, route := range snapshot.Routes {
 			present[route.GetName()] = true
 		}
-		index := slices.IndexFunc(p.config.StreamNames, func(name string) bool { return !present[name] })
+		index := slices.IndexFunc(p.config.StreamNames, func(name string) bool { return !present[name] && !protocol.IsWildcard(name) })
 		if index < 0 {
 			return snapshot, nil
 		}
@@ -133,7 +133,7 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 			// The caller may still publish the first stream's messages under this ID.
 			p.config.Logger.Error("a restored ledger reuses a stream ID; restart the publisher to publish the new stream", "stream_id", id, "stream", route.GetName())
 			p.removeStreamLocked(id)
-		} else if isKnown || len(p.config.StreamNames) == 0 || selected[route.GetName()] {
+		} else if isKnown || selected[route.GetName()] || protocol.MatchesAnyName(p.wildcards, route.GetName()) {
 			p.scopes[id], p.requestTimes[id] = scope, cmp.Or(p.requestTimes[id], requestedAt)
 			p.applyRouteLocked(id, route, p.requestTimes[id])
 		}

@@ -2,6 +2,8 @@
 //
 // A subscription stays connected to its primary relay. When that relay fails or omits messages, it adds a backup relay
 // and takes the first valid copy. It contacts only the sponsor's ticket issuers and the stream's relays, never the ledger.
+//
+// Client.Subscribe follows one stream, and Client.Watch any number, by name or wildcard.
 package subscriber
 
 import (
@@ -11,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -20,8 +23,11 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
-// verifierCacheSize bounds the streams for which later subscriptions share the signature checks of earlier ones.
-const verifierCacheSize = 1 << 16
+const (
+	// verifierCacheSize bounds the streams for which later subscriptions share the signature checks of earlier ones.
+	verifierCacheSize = 1 << 16
+	defaultBufferSize = 256 << 20
+)
 
 // Config holds a Client's options. The zero value is valid.
 type Config struct {
@@ -31,6 +37,11 @@ type Config struct {
 	Now func() time.Time
 	// Logger receives a lasting change of Status as a warning, and faults of relays at debug level. The default discards them.
 	Logger *slog.Logger
+	// BufferSize bounds the bytes that wait for Next, over all subscriptions. Each may hold as much as remains free, within
+	// 32 KiB and 4 MiB, and then leaves its backlog at the relay. The default is 256 MiB.
+	BufferSize int64
+	// MaxSubscriptions, unless 0, bounds the open subscriptions. A further one fails with ErrTooManyStreams.
+	MaxSubscriptions int
 }
 
 // Client shares issuer connections and signature checks among subscriptions. It is safe for concurrent use.
@@ -39,6 +50,8 @@ type Client struct {
 	issuers   *issuerclient.Pool
 	verifiers *lru.Cache[streamKeys, *wire.SharedVerifier]
 	dials     *dialGate
+	// freeBytes is what the subscriptions leave of Config.BufferSize.
+	freeBytes, subscriptionCount atomic.Int64
 }
 
 // NewClient returns a Client. It opens no connection.
@@ -47,7 +60,9 @@ func NewClient(config Config) *Client {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	verifiers, _ := lru.New[streamKeys, *wire.SharedVerifier](verifierCacheSize) // It fails only for a size below 1.
-	return &Client{config: config, issuers: issuerclient.NewPool(config.Dial), verifiers: verifiers, dials: newDialGate()}
+	client := &Client{config: config, issuers: issuerclient.NewPool(config.Dial), verifiers: verifiers, dials: newDialGate()}
+	client.freeBytes.Store(cmp.Or(config.BufferSize, defaultBufferSize))
+	return client
 }
 
 func (c *Client) getVerifier(granted *grant) *wire.SharedVerifier {
@@ -71,6 +86,9 @@ type Request struct {
 	AfterSequence Sequence
 	// StartAtLatest starts with the stream's latest message, if a relay retains it.
 	StartAtLatest bool
+	// Since starts with the first message that was published at or after this time. If relays may have evicted such a message,
+	// a GapError with IsUncertain comes first.
+	Since time.Time
 	// LiveBackup receives the stream from two relays at all times, so that the failure of one causes no stall. It is off
 	// by default because it doubles the traffic; turn it on where a stall of a second matters. See journal/primary-and-backup.md.
 	LiveBackup bool
@@ -80,14 +98,24 @@ type Request struct {
 	DisableReceipts bool
 }
 
+func (r Request) getToken(ctx context.Context) (token string, err error) {
+	if r.RefreshToken == nil {
+		return r.Token, nil
+	}
+	if token, err = r.RefreshToken(ctx); err != nil {
+		return "", fmt.Errorf("refresh token: %w", err)
+	}
+	return token, nil
+}
+
 func (r Request) getMode() (subscribercore.Mode, error) {
-	switch {
-	case r.StartAtLatest && r.AfterSequence != 0:
-		return subscribercore.Mode{}, fmt.Errorf("StartAtLatest excludes AfterSequence, which is %d", r.AfterSequence)
+	switch hasSince := !r.Since.IsZero(); {
+	case r.StartAtLatest && r.AfterSequence != 0, hasSince && (r.StartAtLatest || r.AfterSequence != 0):
+		return subscribercore.Mode{}, fmt.Errorf("StartAtLatest is %t, AfterSequence %d and Since %v, expected at most one to be set", r.StartAtLatest, r.AfterSequence, r.Since)
 	case r.StartAtLatest:
 		return subscribercore.Mode{Start: subscribercore.StartLatest}, nil
-	case r.AfterSequence != 0:
-		return subscribercore.Mode{Start: subscribercore.StartAfter, After: r.AfterSequence}, nil
+	case r.AfterSequence != 0 || hasSince:
+		return subscribercore.Mode{Start: subscribercore.StartAfter, After: max(r.AfterSequence, Oldest)}, nil
 	}
 	return subscribercore.Mode{Start: subscribercore.StartNew}, nil
 }
@@ -106,12 +134,32 @@ func (r Request) parsePatterns() (patterns []wire.Pattern, err error) {
 // refusal that matches ErrDenied, ErrUnknownStream or ErrUntrusted. Every message published after it returns reaches
 // Next, or is covered by a *GapError.
 func (c *Client) Subscribe(ctx context.Context, request Request) (*Subscription, error) {
-	mode, modeErr := request.getMode()
-	patterns, patternErr := request.parsePatterns()
+	return c.openSubscription(ctx, request, nil)
+}
+
+func (r Request) parse() (subscribercore.Mode, []wire.Pattern, error) {
+	mode, modeErr := r.getMode()
+	patterns, patternErr := r.parsePatterns()
 	if err := errors.Join(modeErr, patternErr); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return mode, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return mode, patterns, nil
+}
+
+// openSubscription calls notify, unless that is nil, whenever pollMessage may have a result.
+func (c *Client) openSubscription(ctx context.Context, request Request, notify func()) (*Subscription, error) {
+	mode, patterns, err := request.parse()
+	if err != nil {
+		return nil, err
+	}
+	if limit := int64(c.config.MaxSubscriptions); c.subscriptionCount.Add(1) > limit && limit > 0 {
+		c.subscriptionCount.Add(-1)
+		return nil, fmt.Errorf("%w: the client has its limit of %d subscriptions", ErrTooManyStreams, limit)
 	}
 	subscription := newSubscription(c, request, mode, patterns)
+	if notify != nil {
+		subscription.queue.notify = notify
+	}
 	if err := subscription.start(ctx); err != nil {
 		subscription.Close()
 		return nil, fmt.Errorf("subscribe to %q: %w", request.Source.StreamName, err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
@@ -16,11 +17,18 @@ var (
 	ErrUnknownStream = issuerclient.ErrUnknownStream
 	// ErrUntrusted reports an issuer that does not hold the Source's key, or a key that it endorsed.
 	ErrUntrusted = issuerclient.ErrUntrusted
+	// ErrTooManyStreams reports a wildcard that selects over 16,384 streams, or a subscription past Config.MaxSubscriptions.
+	ErrTooManyStreams = issuerclient.ErrTooManyStreams
 	// ErrInvalidRequest reports a malformed subject pattern, or options that exclude each other.
 	ErrInvalidRequest = errors.New("invalid request")
-	// ErrClosed reports use of a closed Subscription.
+	// ErrClosed reports use of a closed Subscription or Watchlist.
 	ErrClosed = errors.New("subscription closed")
 )
+
+// isRefusal reports an error that the same request would get again.
+func isRefusal(err error) bool {
+	return errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrUntrusted) || errors.Is(err, ErrTooManyStreams)
+}
 
 // GapError reports messages that no reachable relay retains, or that no key from the issuer decrypts. The subscription
 // continues after them.
@@ -36,12 +44,16 @@ type GapError struct {
 	IsRewind bool
 	// cause is set when the messages arrived but could not be decrypted.
 	cause error
+	// since is set when the range may precede Request.Since.
+	since time.Time
 }
 
 func (e *GapError) Error() string {
 	switch {
 	case e.cause != nil:
 		return fmt.Sprintf("cannot decrypt the messages after sequence %d through %d: %v", e.After, e.Through, e.cause)
+	case !e.since.IsZero():
+		return fmt.Sprintf("messages since %s may be lost: relays retain only those after sequence %d", e.since.Format(time.RFC3339), e.Through)
 	case e.IsUncertain && e.Through == math.MaxInt64:
 		return fmt.Sprintf("messages after sequence %d through %d may be lost: the end of the closed stream is unknown", e.After, e.Through)
 	case e.IsUncertain:

@@ -40,12 +40,9 @@ type renewalState struct {
 }
 
 func (s *Subscription) requestGrant(ctx context.Context) (*apiv1.Grant, error) {
-	token := s.request.Token
-	if s.request.RefreshToken != nil {
-		var err error
-		if token, err = s.request.RefreshToken(ctx); err != nil {
-			return nil, fmt.Errorf("refresh token: %w", err)
-		}
+	token, err := s.request.getToken(ctx)
+	if err != nil {
+		return nil, err
 	}
 	return s.issuer.RequestGrant(ctx, token)
 }
@@ -54,7 +51,7 @@ func (s *Subscription) requestFirstGrant(ctx context.Context) (*apiv1.Grant, err
 	var lastErr error
 	for attempt := 0; ; attempt++ {
 		message, err := s.requestGrant(ctx)
-		if err == nil || errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrUntrusted) {
+		if err == nil || isRefusal(err) {
 			return message, err
 		}
 		if lastErr == nil || ctx.Err() == nil {
@@ -123,7 +120,7 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	if err != nil && !errors.Is(err, ErrUnknownStream) {
 		s.queue.missingKeySince = now // An issuer that returns needs time to obtain the secret of a replaced service key.
 	}
-	s.queue.wake.notify()
+	s.queue.notify()
 	closed, hasFinalGrant := errors.AsType[*issuerclient.ClosedStreamError](err)
 	switch {
 	case err == nil:
@@ -161,7 +158,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	if previous == nil || !next.inheritTicket(previous) {
 		s.showTicketLocked(next.GetTicket())
 	}
-	if previous == nil && s.request.AfterSequence == 0 {
+	if previous == nil && s.request.AfterSequence == 0 && s.request.Since.IsZero() {
 		s.series.Tickets, next.LimitedTickets = append(next.GetLimitedTickets(), next.GetTicket()), nil
 		s.ticket = s.series.GetTicket()
 	}

@@ -40,7 +40,7 @@ type Subscription struct {
 	isClosed atomic.Bool
 	receipts *receiptSender
 	// The goroutine in Next owns reader.
-	reader batchReader
+	reader reader
 
 	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
 	mutex    sync.Mutex
@@ -78,7 +78,7 @@ func newIdleTimer(callback func()) *time.Timer { return time.AfterFunc(math.MaxI
 func newSubscription(client *Client, request Request, mode subscribercore.Mode, patterns []wire.Pattern) *Subscription {
 	s := &Subscription{
 		client: client, request: request, key: identity.GenerateKey(), logger: client.config.Logger.With("stream", request.Source.StreamName),
-		createdAt: time.Now(), started: make(chan struct{}), reader: batchReader{patterns: patterns}, links: map[RelayID]*link{},
+		createdAt: time.Now(), started: make(chan struct{}), reader: reader{patterns: patterns, since: request.Since}, links: map[RelayID]*link{},
 		core: subscribercore.NewSubscription(subscribercore.Config{Mode: mode, HasLiveBackup: request.LiveBackup, Random: rand.Float64}),
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -86,7 +86,8 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	s.issuer.SetSource(request.Source.listFallbackAddresses(), request.Source.MinSerial)
 	s.issuer.UsesWebSocket = request.UseWebSocket
 	s.receipts = newReceiptSender(s.submitReceipt)
-	s.queue.wake, s.queue.resumed.L = make(signal, 1), &s.mutex
+	s.queue.wake, s.queue.resumed.L, s.queue.freeBytes = make(signal, 1), &s.mutex, &client.freeBytes
+	s.queue.notify = s.queue.wake.notify
 	s.timer, s.renewal.longTicketTimer, s.statusLog.timer = newIdleTimer(s.handleTimer), newIdleTimer(s.showDueLongTicket), newIdleTimer(s.logStatus)
 	return s
 }
@@ -131,7 +132,7 @@ func (s *Subscription) stepLocked(event subscribercore.Event) {
 	for index := range actions {
 		s.executeLocked(&actions[index])
 	}
-	if s.queue.size >= maxQueuedBytes && !s.queue.isPaused {
+	if s.queue.size >= s.queue.getLimit() && !s.queue.isPaused {
 		s.queue.isPaused = true
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventPause})
 	}
@@ -154,6 +155,7 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 	case subscribercore.ActionGap:
 		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
 	case subscribercore.ActionStart:
+		s.reader.start(action.After)
 		close(s.started)
 	case subscribercore.ActionClaim:
 		s.drawReceiptLocked(action.Relay, action.Claim)
@@ -164,7 +166,7 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		for _, timer := range []*time.Timer{s.timer, s.renewal.longTicketTimer, s.statusLog.timer} {
 			timer.Stop()
 		}
-		s.queue.wake.notify()
+		s.queue.notify()
 	default:
 		s.executeOnLinkLocked(action)
 	}
@@ -178,7 +180,11 @@ func (s *Subscription) Close() {
 	}
 	s.mutex.Lock()
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
+	for len(s.queue.deliveries) > 0 {
+		s.queue.removeFirst()
+	}
 	s.mutex.Unlock()
+	s.client.subscriptionCount.Add(-1)
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	s.receipts.flush(ctx)

@@ -212,6 +212,9 @@ type IssueTicketRequest struct {
 	// The route of the previous grant, in a request that repeats one which NOT_FOUND has answered without a Grant. An issuer
 	// that lacks the closed stream's last route then grants these relays with the stream's last keys.
 	PreviousRoute *StreamRoute `protobuf:"bytes,11,opt,name=previous_route,json=previousRoute,proto3" json:"previous_route,omitempty"`
+	// The payload key of a batch that the subscriber cannot decrypt, such as the last one of a stream that has been quiet. The
+	// grant then also has the keys of that hour and of the retention time after it.
+	MissingKeyId  uint64 `protobuf:"fixed64,90,opt,name=missing_key_id,json=missingKeyId,proto3" json:"missing_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +310,13 @@ func (x *IssueTicketRequest) GetPreviousRoute() *StreamRoute {
 		return x.PreviousRoute
 	}
 	return nil
+}
+
+func (x *IssueTicketRequest) GetMissingKeyId() uint64 {
+	if x != nil {
+		return x.MissingKeyId
+	}
+	return 0
 }
 
 type IssueTicketResponse struct {
@@ -591,6 +601,130 @@ func (x *PayloadKey) GetKey() []byte {
 	return nil
 }
 
+type ListAdmittedStreamsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Selects the names that begin with it. More than 16,384 give `out_of_range`.
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The digest of the previous response. If it still applies, the response has no names.
+	KnownDigest   uint64 `protobuf:"fixed64,3,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdmittedStreamsRequest) Reset() {
+	*x = ListAdmittedStreamsRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdmittedStreamsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdmittedStreamsRequest) ProtoMessage() {}
+
+func (x *ListAdmittedStreamsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdmittedStreamsRequest.ProtoReflect.Descriptor instead.
+func (*ListAdmittedStreamsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListAdmittedStreamsRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ListAdmittedStreamsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListAdmittedStreamsRequest) GetKnownDigest() uint64 {
+	if x != nil {
+		return x.KnownDigest
+	}
+	return 0
+}
+
+type ListAdmittedStreamsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Never 0.
+	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// When to ask again. It grows with the number of watchlists, up to half of the relays' retention time.
+	PollAfterMs   int64 `protobuf:"varint,3,opt,name=poll_after_ms,json=pollAfterMs,proto3" json:"poll_after_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdmittedStreamsResponse) Reset() {
+	*x = ListAdmittedStreamsResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdmittedStreamsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdmittedStreamsResponse) ProtoMessage() {}
+
+func (x *ListAdmittedStreamsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdmittedStreamsResponse.ProtoReflect.Descriptor instead.
+func (*ListAdmittedStreamsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListAdmittedStreamsResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListAdmittedStreamsResponse) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ListAdmittedStreamsResponse) GetPollAfterMs() int64 {
+	if x != nil {
+		return x.PollAfterMs
+	}
+	return 0
+}
+
 type ReleaseTicketRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -602,7 +736,7 @@ type ReleaseTicketRequest struct {
 
 func (x *ReleaseTicketRequest) Reset() {
 	*x = ReleaseTicketRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +748,7 @@ func (x *ReleaseTicketRequest) String() string {
 func (*ReleaseTicketRequest) ProtoMessage() {}
 
 func (x *ReleaseTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +761,7 @@ func (x *ReleaseTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTicketRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTicketRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReleaseTicketRequest) GetTicket() *Ticket {
@@ -652,7 +786,7 @@ type ReleaseTicketResponse struct {
 
 func (x *ReleaseTicketResponse) Reset() {
 	*x = ReleaseTicketResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +798,7 @@ func (x *ReleaseTicketResponse) String() string {
 func (*ReleaseTicketResponse) ProtoMessage() {}
 
 func (x *ReleaseTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +811,7 @@ func (x *ReleaseTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTicketResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseTicketResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{10}
 }
 
 type SubmitReceiptRequest struct {
@@ -691,7 +825,7 @@ type SubmitReceiptRequest struct {
 
 func (x *SubmitReceiptRequest) Reset() {
 	*x = SubmitReceiptRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +837,7 @@ func (x *SubmitReceiptRequest) String() string {
 func (*SubmitReceiptRequest) ProtoMessage() {}
 
 func (x *SubmitReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +850,7 @@ func (x *SubmitReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitReceiptRequest.ProtoReflect.Descriptor instead.
 func (*SubmitReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitReceiptRequest) GetReceipt() *WithholdingReceipt {
@@ -741,7 +875,7 @@ type SubmitReceiptResponse struct {
 
 func (x *SubmitReceiptResponse) Reset() {
 	*x = SubmitReceiptResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +887,7 @@ func (x *SubmitReceiptResponse) String() string {
 func (*SubmitReceiptResponse) ProtoMessage() {}
 
 func (x *SubmitReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +900,7 @@ func (x *SubmitReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitReceiptResponse.ProtoReflect.Descriptor instead.
 func (*SubmitReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{12}
 }
 
 type IssueAuditTicketsRequest struct {
@@ -784,7 +918,7 @@ type IssueAuditTicketsRequest struct {
 
 func (x *IssueAuditTicketsRequest) Reset() {
 	*x = IssueAuditTicketsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +930,7 @@ func (x *IssueAuditTicketsRequest) String() string {
 func (*IssueAuditTicketsRequest) ProtoMessage() {}
 
 func (x *IssueAuditTicketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +943,7 @@ func (x *IssueAuditTicketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueAuditTicketsRequest.ProtoReflect.Descriptor instead.
 func (*IssueAuditTicketsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IssueAuditTicketsRequest) GetRelayId() uint32 {
@@ -855,7 +989,7 @@ type AuditTicketOrder struct {
 
 func (x *AuditTicketOrder) Reset() {
 	*x = AuditTicketOrder{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1001,7 @@ func (x *AuditTicketOrder) String() string {
 func (*AuditTicketOrder) ProtoMessage() {}
 
 func (x *AuditTicketOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1014,7 @@ func (x *AuditTicketOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTicketOrder.ProtoReflect.Descriptor instead.
 func (*AuditTicketOrder) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditTicketOrder) GetStreamId() uint32 {
@@ -921,7 +1055,7 @@ type IssueAuditTicketsResponse struct {
 
 func (x *IssueAuditTicketsResponse) Reset() {
 	*x = IssueAuditTicketsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1067,7 @@ func (x *IssueAuditTicketsResponse) String() string {
 func (*IssueAuditTicketsResponse) ProtoMessage() {}
 
 func (x *IssueAuditTicketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1080,7 @@ func (x *IssueAuditTicketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueAuditTicketsResponse.ProtoReflect.Descriptor instead.
 func (*IssueAuditTicketsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IssueAuditTicketsResponse) GetBatches() []*AuditTicketBatch {
@@ -969,7 +1103,7 @@ type AuditTicketBatch struct {
 
 func (x *AuditTicketBatch) Reset() {
 	*x = AuditTicketBatch{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1115,7 @@ func (x *AuditTicketBatch) String() string {
 func (*AuditTicketBatch) ProtoMessage() {}
 
 func (x *AuditTicketBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1128,7 @@ func (x *AuditTicketBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTicketBatch.ProtoReflect.Descriptor instead.
 func (*AuditTicketBatch) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditTicketBatch) GetRoute() *StreamRoute {
@@ -1026,7 +1160,7 @@ type CountSightingsRequest struct {
 
 func (x *CountSightingsRequest) Reset() {
 	*x = CountSightingsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1172,7 @@ func (x *CountSightingsRequest) String() string {
 func (*CountSightingsRequest) ProtoMessage() {}
 
 func (x *CountSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1185,7 @@ func (x *CountSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountSightingsRequest.ProtoReflect.Descriptor instead.
 func (*CountSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CountSightingsRequest) GetIssuerIndex() uint32 {
@@ -1114,7 +1248,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1260,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1273,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sighting) GetStreamId() uint32 {
@@ -1261,7 +1395,7 @@ type CountSightingsResponse struct {
 
 func (x *CountSightingsResponse) Reset() {
 	*x = CountSightingsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1407,7 @@ func (x *CountSightingsResponse) String() string {
 func (*CountSightingsResponse) ProtoMessage() {}
 
 func (x *CountSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1420,7 @@ func (x *CountSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountSightingsResponse.ProtoReflect.Descriptor instead.
 func (*CountSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountSightingsResponse) GetStreams() []*StreamTerms {
@@ -1322,7 +1456,7 @@ type StreamTerms struct {
 
 func (x *StreamTerms) Reset() {
 	*x = StreamTerms{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1468,7 @@ func (x *StreamTerms) String() string {
 func (*StreamTerms) ProtoMessage() {}
 
 func (x *StreamTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1481,7 @@ func (x *StreamTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTerms.ProtoReflect.Descriptor instead.
 func (*StreamTerms) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamTerms) GetStreamId() uint32 {
@@ -1385,7 +1519,7 @@ type PositionRights struct {
 
 func (x *PositionRights) Reset() {
 	*x = PositionRights{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1531,7 @@ func (x *PositionRights) String() string {
 func (*PositionRights) ProtoMessage() {}
 
 func (x *PositionRights) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1544,7 @@ func (x *PositionRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRights.ProtoReflect.Descriptor instead.
 func (*PositionRights) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PositionRights) GetBilledReport() float32 {
@@ -1453,7 +1587,7 @@ type RelayRoom struct {
 
 func (x *RelayRoom) Reset() {
 	*x = RelayRoom{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1599,7 @@ func (x *RelayRoom) String() string {
 func (*RelayRoom) ProtoMessage() {}
 
 func (x *RelayRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[20]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1612,7 @@ func (x *RelayRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRoom.ProtoReflect.Descriptor instead.
 func (*RelayRoom) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayRoom) GetRelayId() uint32 {
@@ -1514,7 +1648,7 @@ type BlockedAccount struct {
 
 func (x *BlockedAccount) Reset() {
 	*x = BlockedAccount{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1660,7 @@ func (x *BlockedAccount) String() string {
 func (*BlockedAccount) ProtoMessage() {}
 
 func (x *BlockedAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[21]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1673,7 @@ func (x *BlockedAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedAccount.ProtoReflect.Descriptor instead.
 func (*BlockedAccount) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BlockedAccount) GetStreamId() uint32 {
@@ -1571,7 +1705,7 @@ type GetIssuerStatusRequest struct {
 
 func (x *GetIssuerStatusRequest) Reset() {
 	*x = GetIssuerStatusRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1717,7 @@ func (x *GetIssuerStatusRequest) String() string {
 func (*GetIssuerStatusRequest) ProtoMessage() {}
 
 func (x *GetIssuerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[22]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1730,7 @@ func (x *GetIssuerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIssuerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetIssuerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{24}
 }
 
 type GetIssuerStatusResponse struct {
@@ -1608,7 +1742,7 @@ type GetIssuerStatusResponse struct {
 
 func (x *GetIssuerStatusResponse) Reset() {
 	*x = GetIssuerStatusResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[23]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1754,7 @@ func (x *GetIssuerStatusResponse) String() string {
 func (*GetIssuerStatusResponse) ProtoMessage() {}
 
 func (x *GetIssuerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[23]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1767,7 @@ func (x *GetIssuerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIssuerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetIssuerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetIssuerStatusResponse) GetLedgerConnected() bool {
@@ -1655,7 +1789,7 @@ type RestorePayloadSecretRequest struct {
 
 func (x *RestorePayloadSecretRequest) Reset() {
 	*x = RestorePayloadSecretRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[24]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1801,7 @@ func (x *RestorePayloadSecretRequest) String() string {
 func (*RestorePayloadSecretRequest) ProtoMessage() {}
 
 func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[24]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1814,7 @@ func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretRequest.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RestorePayloadSecretRequest) GetServiceKey() []byte {
@@ -1705,7 +1839,7 @@ type RestorePayloadSecretResponse struct {
 
 func (x *RestorePayloadSecretResponse) Reset() {
 	*x = RestorePayloadSecretResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[25]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1851,7 @@ func (x *RestorePayloadSecretResponse) String() string {
 func (*RestorePayloadSecretResponse) ProtoMessage() {}
 
 func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[25]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1864,7 @@ func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePayloadSecretResponse.ProtoReflect.Descriptor instead.
 func (*RestorePayloadSecretResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{27}
 }
 
 type GetPayloadSecretsRequest struct {
@@ -1744,7 +1878,7 @@ type GetPayloadSecretsRequest struct {
 
 func (x *GetPayloadSecretsRequest) Reset() {
 	*x = GetPayloadSecretsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[26]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1890,7 @@ func (x *GetPayloadSecretsRequest) String() string {
 func (*GetPayloadSecretsRequest) ProtoMessage() {}
 
 func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[26]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1903,7 @@ func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsRequest.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetPayloadSecretsRequest) GetServiceKey() []byte {
@@ -1796,7 +1930,7 @@ type GetPayloadSecretsResponse struct {
 
 func (x *GetPayloadSecretsResponse) Reset() {
 	*x = GetPayloadSecretsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[27]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1942,7 @@ func (x *GetPayloadSecretsResponse) String() string {
 func (*GetPayloadSecretsResponse) ProtoMessage() {}
 
 func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[27]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1955,7 @@ func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayloadSecretsResponse.ProtoReflect.Descriptor instead.
 func (*GetPayloadSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetPayloadSecretsResponse) GetSharedKeys() [][]byte {
@@ -1857,7 +1991,7 @@ type AccountClaim struct {
 
 func (x *AccountClaim) Reset() {
 	*x = AccountClaim{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[28]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2003,7 @@ func (x *AccountClaim) String() string {
 func (*AccountClaim) ProtoMessage() {}
 
 func (x *AccountClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[28]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2016,7 @@ func (x *AccountClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
 func (*AccountClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountClaim) GetAccount() uint64 {
@@ -1978,7 +2112,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x04 \x01(\bR\tisRevoked\"\xa4\x03\n" +
+	"is_revoked\x18\x04 \x01(\bR\tisRevoked\"\xca\x03\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
@@ -1990,7 +2124,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x13known_route_version\x18\t \x01(\x04R\x11knownRouteVersion\x12+\n" +
 	"\x11release_signature\x18\n" +
 	" \x01(\fR\x10releaseSignature\x12A\n" +
-	"\x0eprevious_route\x18\v \x01(\v2\x1a.streamjury.v1.StreamRouteR\rpreviousRouteJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"!\n" +
+	"\x0eprevious_route\x18\v \x01(\v2\x1a.streamjury.v1.StreamRouteR\rpreviousRoute\x12$\n" +
+	"\x0emissing_key_id\x18Z \x01(\x06R\fmissingKeyIdJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"!\n" +
 	"\x13IssueTicketResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xee\x05\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
@@ -2016,7 +2151,15 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"c\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"m\n" +
+	"\x1aListAdmittedStreamsRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
+	"\fknown_digest\x18\x03 \x01(\x06R\vknownDigest\"o\n" +
+	"\x1bListAdmittedStreamsResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\"\n" +
+	"\rpoll_after_ms\x18\x03 \x01(\x03R\vpollAfterMs\"c\n" +
 	"\x14ReleaseTicketRequest\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x17\n" +
@@ -2121,7 +2264,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12!\n" +
 	"\freceipt_hash\x18\x15 \x01(\x06R\vreceiptHash\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
-	" \x01(\x01R\x10maxRelayOutageMsJ\x04\b\x14\x10\x152\xf8\x06\n" +
+	" \x01(\x01R\x10maxRelayOutageMsJ\x04\b\x14\x10\x152\xe6\a\n" +
 	"\rIssuerService\x12W\n" +
 	"\fIssueTickets\x12\".streamjury.v1.IssueTicketsRequest\x1a#.streamjury.v1.IssueTicketsResponse\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
@@ -2131,7 +2274,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0eCountSightings\x12$.streamjury.v1.CountSightingsRequest\x1a%.streamjury.v1.CountSightingsResponse\x12`\n" +
 	"\x0fGetIssuerStatus\x12%.streamjury.v1.GetIssuerStatusRequest\x1a&.streamjury.v1.GetIssuerStatusResponse\x12o\n" +
 	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponse\x12f\n" +
-	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponse\x12l\n" +
+	"\x13ListAdmittedStreams\x12).streamjury.v1.ListAdmittedStreamsRequest\x1a*.streamjury.v1.ListAdmittedStreamsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_issuer_proto_rawDescOnce sync.Once
@@ -2145,7 +2289,7 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*IssueTicketsRequest)(nil),          // 0: streamjury.v1.IssueTicketsRequest
 	(*IssueTicketsResponse)(nil),         // 1: streamjury.v1.IssueTicketsResponse
@@ -2154,77 +2298,81 @@ var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*IssueTicketResponse)(nil),          // 4: streamjury.v1.IssueTicketResponse
 	(*Grant)(nil),                        // 5: streamjury.v1.Grant
 	(*PayloadKey)(nil),                   // 6: streamjury.v1.PayloadKey
-	(*ReleaseTicketRequest)(nil),         // 7: streamjury.v1.ReleaseTicketRequest
-	(*ReleaseTicketResponse)(nil),        // 8: streamjury.v1.ReleaseTicketResponse
-	(*SubmitReceiptRequest)(nil),         // 9: streamjury.v1.SubmitReceiptRequest
-	(*SubmitReceiptResponse)(nil),        // 10: streamjury.v1.SubmitReceiptResponse
-	(*IssueAuditTicketsRequest)(nil),     // 11: streamjury.v1.IssueAuditTicketsRequest
-	(*AuditTicketOrder)(nil),             // 12: streamjury.v1.AuditTicketOrder
-	(*IssueAuditTicketsResponse)(nil),    // 13: streamjury.v1.IssueAuditTicketsResponse
-	(*AuditTicketBatch)(nil),             // 14: streamjury.v1.AuditTicketBatch
-	(*CountSightingsRequest)(nil),        // 15: streamjury.v1.CountSightingsRequest
-	(*Sighting)(nil),                     // 16: streamjury.v1.Sighting
-	(*CountSightingsResponse)(nil),       // 17: streamjury.v1.CountSightingsResponse
-	(*StreamTerms)(nil),                  // 18: streamjury.v1.StreamTerms
-	(*PositionRights)(nil),               // 19: streamjury.v1.PositionRights
-	(*RelayRoom)(nil),                    // 20: streamjury.v1.RelayRoom
-	(*BlockedAccount)(nil),               // 21: streamjury.v1.BlockedAccount
-	(*GetIssuerStatusRequest)(nil),       // 22: streamjury.v1.GetIssuerStatusRequest
-	(*GetIssuerStatusResponse)(nil),      // 23: streamjury.v1.GetIssuerStatusResponse
-	(*RestorePayloadSecretRequest)(nil),  // 24: streamjury.v1.RestorePayloadSecretRequest
-	(*RestorePayloadSecretResponse)(nil), // 25: streamjury.v1.RestorePayloadSecretResponse
-	(*GetPayloadSecretsRequest)(nil),     // 26: streamjury.v1.GetPayloadSecretsRequest
-	(*GetPayloadSecretsResponse)(nil),    // 27: streamjury.v1.GetPayloadSecretsResponse
-	(*AccountClaim)(nil),                 // 28: streamjury.v1.AccountClaim
-	(*Ticket)(nil),                       // 29: streamjury.v1.Ticket
-	(*StreamRoute)(nil),                  // 30: streamjury.v1.StreamRoute
-	(*ReportRight)(nil),                  // 31: streamjury.v1.ReportRight
-	(*WithholdingReceipt)(nil),           // 32: streamjury.v1.WithholdingReceipt
+	(*ListAdmittedStreamsRequest)(nil),   // 7: streamjury.v1.ListAdmittedStreamsRequest
+	(*ListAdmittedStreamsResponse)(nil),  // 8: streamjury.v1.ListAdmittedStreamsResponse
+	(*ReleaseTicketRequest)(nil),         // 9: streamjury.v1.ReleaseTicketRequest
+	(*ReleaseTicketResponse)(nil),        // 10: streamjury.v1.ReleaseTicketResponse
+	(*SubmitReceiptRequest)(nil),         // 11: streamjury.v1.SubmitReceiptRequest
+	(*SubmitReceiptResponse)(nil),        // 12: streamjury.v1.SubmitReceiptResponse
+	(*IssueAuditTicketsRequest)(nil),     // 13: streamjury.v1.IssueAuditTicketsRequest
+	(*AuditTicketOrder)(nil),             // 14: streamjury.v1.AuditTicketOrder
+	(*IssueAuditTicketsResponse)(nil),    // 15: streamjury.v1.IssueAuditTicketsResponse
+	(*AuditTicketBatch)(nil),             // 16: streamjury.v1.AuditTicketBatch
+	(*CountSightingsRequest)(nil),        // 17: streamjury.v1.CountSightingsRequest
+	(*Sighting)(nil),                     // 18: streamjury.v1.Sighting
+	(*CountSightingsResponse)(nil),       // 19: streamjury.v1.CountSightingsResponse
+	(*StreamTerms)(nil),                  // 20: streamjury.v1.StreamTerms
+	(*PositionRights)(nil),               // 21: streamjury.v1.PositionRights
+	(*RelayRoom)(nil),                    // 22: streamjury.v1.RelayRoom
+	(*BlockedAccount)(nil),               // 23: streamjury.v1.BlockedAccount
+	(*GetIssuerStatusRequest)(nil),       // 24: streamjury.v1.GetIssuerStatusRequest
+	(*GetIssuerStatusResponse)(nil),      // 25: streamjury.v1.GetIssuerStatusResponse
+	(*RestorePayloadSecretRequest)(nil),  // 26: streamjury.v1.RestorePayloadSecretRequest
+	(*RestorePayloadSecretResponse)(nil), // 27: streamjury.v1.RestorePayloadSecretResponse
+	(*GetPayloadSecretsRequest)(nil),     // 28: streamjury.v1.GetPayloadSecretsRequest
+	(*GetPayloadSecretsResponse)(nil),    // 29: streamjury.v1.GetPayloadSecretsResponse
+	(*AccountClaim)(nil),                 // 30: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                       // 31: streamjury.v1.Ticket
+	(*StreamRoute)(nil),                  // 32: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),                  // 33: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),           // 34: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.IssueTicketsRequest.requests:type_name -> streamjury.v1.IssueTicketRequest
 	2,  // 1: streamjury.v1.IssueTicketsResponse.results:type_name -> streamjury.v1.TicketResult
 	5,  // 2: streamjury.v1.TicketResult.grant:type_name -> streamjury.v1.Grant
-	29, // 3: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
-	30, // 4: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
-	29, // 5: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	30, // 6: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	29, // 7: streamjury.v1.Grant.long_ticket:type_name -> streamjury.v1.Ticket
+	31, // 3: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	32, // 4: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
+	31, // 5: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	32, // 6: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	31, // 7: streamjury.v1.Grant.long_ticket:type_name -> streamjury.v1.Ticket
 	6,  // 8: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	31, // 9: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	29, // 10: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	29, // 11: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	32, // 12: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
-	12, // 13: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
-	14, // 14: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	30, // 15: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	29, // 16: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	16, // 17: streamjury.v1.CountSightingsRequest.sightings:type_name -> streamjury.v1.Sighting
-	29, // 18: streamjury.v1.Sighting.previous_ticket:type_name -> streamjury.v1.Ticket
-	18, // 19: streamjury.v1.CountSightingsResponse.streams:type_name -> streamjury.v1.StreamTerms
-	20, // 20: streamjury.v1.CountSightingsResponse.relays:type_name -> streamjury.v1.RelayRoom
-	21, // 21: streamjury.v1.CountSightingsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
-	19, // 22: streamjury.v1.StreamTerms.positions:type_name -> streamjury.v1.PositionRights
+	33, // 9: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	31, // 10: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	31, // 11: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	34, // 12: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	14, // 13: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
+	16, // 14: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
+	32, // 15: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	31, // 16: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	18, // 17: streamjury.v1.CountSightingsRequest.sightings:type_name -> streamjury.v1.Sighting
+	31, // 18: streamjury.v1.Sighting.previous_ticket:type_name -> streamjury.v1.Ticket
+	20, // 19: streamjury.v1.CountSightingsResponse.streams:type_name -> streamjury.v1.StreamTerms
+	22, // 20: streamjury.v1.CountSightingsResponse.relays:type_name -> streamjury.v1.RelayRoom
+	23, // 21: streamjury.v1.CountSightingsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
+	21, // 22: streamjury.v1.StreamTerms.positions:type_name -> streamjury.v1.PositionRights
 	0,  // 23: streamjury.v1.IssuerService.IssueTickets:input_type -> streamjury.v1.IssueTicketsRequest
 	3,  // 24: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	7,  // 25: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	9,  // 26: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
-	11, // 27: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	15, // 28: streamjury.v1.IssuerService.CountSightings:input_type -> streamjury.v1.CountSightingsRequest
-	22, // 29: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
-	24, // 30: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	26, // 31: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
-	1,  // 32: streamjury.v1.IssuerService.IssueTickets:output_type -> streamjury.v1.IssueTicketsResponse
-	4,  // 33: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	8,  // 34: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	10, // 35: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	13, // 36: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	17, // 37: streamjury.v1.IssuerService.CountSightings:output_type -> streamjury.v1.CountSightingsResponse
-	23, // 38: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
-	25, // 39: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	27, // 40: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
+	9,  // 25: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	11, // 26: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	13, // 27: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	17, // 28: streamjury.v1.IssuerService.CountSightings:input_type -> streamjury.v1.CountSightingsRequest
+	24, // 29: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
+	26, // 30: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	28, // 31: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	7,  // 32: streamjury.v1.IssuerService.ListAdmittedStreams:input_type -> streamjury.v1.ListAdmittedStreamsRequest
+	1,  // 33: streamjury.v1.IssuerService.IssueTickets:output_type -> streamjury.v1.IssueTicketsResponse
+	4,  // 34: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	10, // 35: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	12, // 36: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	15, // 37: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	19, // 38: streamjury.v1.IssuerService.CountSightings:output_type -> streamjury.v1.CountSightingsResponse
+	25, // 39: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
+	27, // 40: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	29, // 41: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	8,  // 42: streamjury.v1.IssuerService.ListAdmittedStreams:output_type -> streamjury.v1.ListAdmittedStreamsResponse
+	33, // [33:43] is the sub-list for method output_type
+	23, // [23:33] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2243,7 +2391,7 @@ func file_streamjury_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

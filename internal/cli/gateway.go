@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -24,9 +21,9 @@ import (
 const gatewayMonitorAddress = "127.0.0.1:9404"
 
 type gatewayCommand struct {
-	Publish   []string `sep:"none" env:"STREAMJURY_PUBLISH" placeholder:"STREAM" help:"Stream that the gateway takes over and publishes, or * for every stream of the publisher key. May be repeated."`
-	Subscribe []string `sep:"none" env:"STREAMJURY_SUBSCRIBE" placeholder:"URL" help:"streamjury:// URL of a stream that the gateway follows. A name that ends with * selects every stream with that prefix, and needs the genesis. May be repeated."`
-	TokenFile string   `type:"path" env:"STREAMJURY_TOKEN_FILE" placeholder:"FILE" help:"File with the sponsor's token. It is read again for each new ticket."`
+	Publish   []string `sep:"none" env:"STREAMJURY_PUBLISH" placeholder:"STREAM" help:"Stream that the gateway takes over and publishes, or a wildcard such as scores/* or *. May be repeated."`
+	Subscribe []string `sep:"none" env:"STREAMJURY_SUBSCRIBE" placeholder:"URL" help:"streamjury:// URL of a stream that the gateway follows. A name that ends with * selects every stream with that prefix that the token admits. May be repeated."`
+	tokenFileFlag
 	publisherKeyFlag
 	dataDirectoryFlag
 	monitorFlag
@@ -112,9 +109,6 @@ func (c *gatewayCommand) loadPublisher(s *session) (_ *publisher.Config, err err
 		return nil, nil
 	}
 	config := &publisher.Config{StreamNames: c.Publish}
-	if slices.Contains(c.Publish, "*") {
-		config.StreamNames = nil
-	}
 	if config.Key, err = c.loadPublisherKey(); err != nil {
 		return nil, err
 	}
@@ -122,7 +116,7 @@ func (c *gatewayCommand) loadPublisher(s *session) (_ *publisher.Config, err err
 	return config, err
 }
 
-func (c *gatewayCommand) loadWatchlist(s *session) (list gateway.Watchlist, err error) {
+func (c *gatewayCommand) loadWatchlist(s *session) (list subscriber.WatchRequest, err error) {
 	for _, text := range c.Subscribe {
 		source, err := subscriber.ParseSource(text)
 		if err != nil {
@@ -130,37 +124,16 @@ func (c *gatewayCommand) loadWatchlist(s *session) (list gateway.Watchlist, err 
 		}
 		list.Sources = append(list.Sources, source)
 	}
+	if len(list.Sources) == 0 {
+		return list, nil
+	}
+	if list.Request, err = c.loadToken(s); err != nil {
+		return list, err
+	}
 	if err := list.Validate(); err != nil {
 		return list, newUsageError("--subscribe: %w", err)
 	}
-	// One sponsor could use another's token.
-	isOtherSponsor := func(source subscriber.Source) bool { return source.ServiceKey != list.Sources[0].ServiceKey }
-	if c.TokenFile != "" && slices.ContainsFunc(list.Sources, isOtherSponsor) {
-		return list, newUsageError("--subscribe: the URLs have different keys, and each would receive the token: run one gateway for each sponsor")
-	}
-	if list.HasWildcard() {
-		list.Ledger, err = s.connect()
-	}
-	return list, err
-}
-
-func (c *gatewayCommand) loadRequest(s *session) (request subscriber.Request, err error) {
-	if c.TokenFile == "" || len(c.Subscribe) == 0 {
-		return request, nil
-	}
-	if request.Token, err = readTokenFile(c.TokenFile); err != nil {
-		return request, newUsageError("--token-file: %w", err)
-	}
-	if info, err := os.Stat(c.TokenFile); err == nil && info.Mode().IsRegular() {
-		var mutex sync.Mutex
-		readToken := followTokenFile(c.TokenFile, request.Token, s.newLogger)
-		request.RefreshToken = func(ctx context.Context) (string, error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			return readToken(ctx)
-		}
-	}
-	return request, nil
+	return list, nil
 }
 
 func (c *gatewayCommand) Run(s *session) (err error) {
@@ -181,9 +154,6 @@ func (c *gatewayCommand) Run(s *session) (err error) {
 		return err
 	}
 	if config.Watchlist, err = c.loadWatchlist(s); err != nil {
-		return err
-	}
-	if config.Request, err = c.loadRequest(s); err != nil {
 		return err
 	}
 	return c.runDaemon(s, gatewayMonitorAddress, func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) (err error) {

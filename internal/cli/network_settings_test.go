@@ -129,6 +129,6 @@ func TestBrowserListenerServesConfiguredCertificate(t *testing.T) {
 func TestTokenGoesOnlyToNamedSponsor(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(path, []byte("secret"), 0o600))
-	_, err := (&subscribeCommand{Stream: "quotes", TokenFile: path}).newRequest(&session{ctx: t.Context()})
+	_, err := (&subscribeCommand{Streams: []string{"quotes"}, tokenFileFlag: tokenFileFlag{path}}).newRequest(&session{ctx: t.Context(), globalFlags: &globalFlags{}})
 	require.ErrorContains(t, err, "could belong to any sponsor")
 }

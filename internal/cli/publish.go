@@ -1,15 +1,18 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/cli/streamlist"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 )
@@ -20,17 +23,31 @@ type publishCommand struct {
 	Subject      string `xor:"subject" placeholder:"SUBJECT" help:"Subject of every message, such as eq.AAPL."`
 	WithSubjects bool   `xor:"subject" help:"Each line is a subject, one space or tab, and the payload."`
 	// MonitorAddress is no setting, because a sponsor's file may have the monitor_address of its daemon.
-	MonitorAddress string `placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. By default there is none."`
-	Stream         string `arg:"" help:"Name of the stream."`
+	MonitorAddress string   `placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. By default there is none."`
+	Streams        []string `arg:"" name:"stream" sep:"none" help:"Name of a stream, or a wildcard such as scores/*. With several streams, each line begins with its stream's name and a tab or space."`
 
 	progress publishProgress
+	// awaitedNames are the streams of a wildcard whose route the command has waited for.
+	awaitedNames map[string]bool
+	// isPublished asks the publisher, and hasStream the ledger.
+	isPublished func(name string) bool
+	hasStream   func(ctx context.Context, name string) bool
 }
 
 // Validate is called by kong.
 func (c *publishCommand) Validate() error { return wire.ValidateSubject(c.Subject) }
 
-// Run succeeds only when a majority of the stream's relays has confirmed every line that it read.
+// Help is called by kong.
+func (c *publishCommand) Help() string {
+	return `With --json, each line is an object such as {"stream": "quotes", "subject": "eq.AAPL", "payload": "189.50"}, or with payload_base64. ` +
+		"The command then prints each line's result once it is confirmed, and continues after a bad line."
+}
+
+// Run succeeds only when a majority of its stream's relays has confirmed every line that it read.
 func (c *publishCommand) Run(s *session) error {
+	if s.JSON && c.WithSubjects {
+		return newUsageError("--with-subjects excludes --json, whose lines have the field subject")
+	}
 	signal.Ignore(syscall.SIGPIPE) // A closed log must not discard the lines that were read.
 	// The bind precedes the takeover of the stream, which a mistyped address must not cause.
 	listener, err := listenOn("monitor-address", c.MonitorAddress)
@@ -46,14 +63,11 @@ func (c *publishCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	c.isPublished = func(name string) bool { _, err := sender.FindStream(name); return err == nil }
 	if health != nil {
-		health.trackProgress(&c.progress, c.Stream, sender.Flush)
+		health.trackProgress(&c.progress, strings.Join(c.Streams, ","), sender.Flush)
 	}
-	maxLineSize := publisher.MaxPayloadSize
-	if c.WithSubjects {
-		maxLineSize += wire.MaxSubjectSize + len(" ")
-	}
-	input := newLineReader(s.ctx, s.streams.Input, maxLineSize)
+	input := newLineReader(s.ctx, s.streams.Input, c.getMaxLineSize(s.JSON))
 	if err := cmp.Or(c.publishInput(s, sender, input), sender.Close()); err != nil {
 		return err
 	}
@@ -63,47 +77,61 @@ func (c *publishCommand) Run(s *session) error {
 	return nil
 }
 
-func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, input *lineReader) error {
-	streamID, err := sender.FindStream(c.Stream)
-	if err != nil {
-		return err
-	}
+func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, input *lineReader) (err error) {
 	// --timeout bounds the wait for the first line to be accepted, and all waiting after a signal. In between,
 	// backpressure may last as long as an outage, and the publisher logs it.
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(s.ctx))
 	defer cancel(nil)
 	startTimeout := func() *time.Timer { return time.AfterFunc(s.Timeout, func() { cancel(context.DeadlineExceeded) }) }
 	defer context.AfterFunc(s.ctx, func() { startTimeout() })()
-	for {
+	parseLine, report := c.parseTextLine, func(result lineResult) error { return result.err }
+	if s.JSON {
+		results := startResultPrinter(ctx, s, sender)
+		defer func() { err = cmp.Or(err, results.finish()) }()
+		parseLine, report = c.parseJSONLine, results.addResult
+		input.skipLongLine = func(err error) error { return report(lineResult{lineNumber: input.lineCount + 1, err: err}) }
+	}
+	for isFirst := true; ; {
 		publishError := input.readLines(func(line []byte) error {
-			if input.lineCount == 0 {
-				defer startTimeout().Stop()
+			message, err := parseLine(line)
+			if message == nil && err == nil {
+				return nil
 			}
-			subject, payload := c.splitLine(line)
-			c.progress.recordRead()
-			_, err := sender.PublishWithSubject(ctx, streamID, subject, payload)
+			result := lineResult{lineNumber: input.lineCount + 1, err: err}
 			if err == nil {
-				c.progress.recordQueued()
-			} else if errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject) {
-				return usageError{err}
+				if isFirst {
+					defer startTimeout().Stop()
+				}
+				result.streamName = message.streamName
+				result.streamID, result.sequence, result.err = c.publishMessage(ctx, sender, message)
+				isFirst = isFirst && result.err != nil
 			}
-			return err
+			return report(result)
 		})
 		timeout := startTimeout()
 		if err := errors.Join(publishError, sender.Flush(ctx)); !timeout.Stop() || err != nil || !input.pollLateInput() {
+			if err != nil {
+				cancel(err)
+			}
 			return err
 		}
 	}
 }
 
-func (c *publishCommand) splitLine(line []byte) (subject string, payload []byte) {
-	if !c.WithSubjects {
-		return c.Subject, line
+func (c *publishCommand) publishMessage(ctx context.Context, sender *publisher.Publisher, message *inputMessage) (id publisher.StreamID, sequence publisher.Sequence, err error) {
+	if id, err = c.findStream(ctx, sender, message.streamName); err != nil {
+		return 0, 0, err
 	}
-	if index := bytes.IndexAny(line, " \t"); index >= 0 {
-		return string(line[:index]), line[index+1:]
+	c.progress.recordRead()
+	switch sequence, err = sender.PublishWithSubject(ctx, id, message.subject, message.payload); {
+	case err == nil:
+		c.progress.recordQueued()
+		return id, sequence, nil
+	case errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject):
+		err = usageError{err}
 	}
-	return string(line), nil
+	c.progress.recordRefusal()
+	return id, 0, err
 }
 
 func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error) {
@@ -115,12 +143,20 @@ func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error)
 	if err != nil {
 		return nil, err
 	}
-	if c.Stream, err = c.resolveName(s, ledger, key); err != nil {
-		return nil, err
+	for index, name := range c.Streams {
+		if protocol.IsWildcard(name) {
+			c.Streams[index] = streamlist.NormalizeName(name)
+		} else if c.Streams[index], err = c.resolveName(s, ledger, key, name); err != nil {
+			return nil, err
+		}
+	}
+	c.awaitedNames, c.hasStream = map[string]bool{}, func(ctx context.Context, name string) bool {
+		exists, _ := hasSponsorStream(ctx, ledger, key.Public(), name) // Without the ledger no route arrives either.
+		return exists
 	}
 	config := publisher.Config{
-		Ledger: ledger, Key: key, StreamNames: []string{c.Stream}, Logger: s.newLogger(),
-		StateDirectory: c.getStateDirectory(ledger, key.Public(), c.Stream),
+		Ledger: ledger, Key: key, StreamNames: c.Streams, Logger: s.newLogger(),
+		StateDirectory: c.getStateDirectory(ledger, key.Public(), strings.Join(slices.Sorted(slices.Values(c.Streams)), "\n")),
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
 	defer cancel()

@@ -28,6 +28,8 @@ type lineReader struct {
 	lines       *bufio.Reader
 	maxLineSize int
 	lineCount   int
+	// skipLongLine, if set, gets the error of a line above maxLineSize, which is then discarded.
+	skipLongLine func(error) error
 
 	results             chan readResult
 	isReading, isInLine bool
@@ -48,6 +50,11 @@ func (r *lineReader) readLines(handle func(line []byte) error) error {
 		switch {
 		case isLast && len(line) == 0:
 			return nil
+		case errors.Is(err, bufio.ErrBufferFull) && r.skipLongLine != nil:
+			for errors.Is(err, bufio.ErrBufferFull) {
+				_, err = r.lines.ReadSlice('\n')
+			}
+			err = r.skipLongLine(newUsageError("the line is longer than the limit of %d bytes", r.maxLineSize))
 		case errors.Is(err, bufio.ErrBufferFull):
 			return newUsageError("line %d is longer than the limit of %d bytes", r.lineCount+1, r.maxLineSize)
 		case isLast || err == nil:

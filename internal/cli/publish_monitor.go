@@ -24,7 +24,7 @@ const (
 // publishProgress counts the messages of `publish`. One goroutine calls its record methods.
 type publishProgress struct {
 	// readCount includes a message for which Publish waits, and queuedCount does not.
-	readCount, queuedCount, confirmedCount atomic.Uint64
+	readCount, queuedCount, refusedCount, confirmedCount atomic.Uint64
 	// lastReadAtMs is 0 before the first message. waitingSinceMs is 0 while every message that was read is confirmed.
 	lastReadAtMs, waitingSinceMs atomic.Int64
 }
@@ -36,10 +36,14 @@ func (p *publishProgress) recordRead() {
 
 func (p *publishProgress) recordQueued() { p.queuedCount.Add(1) }
 
+// recordRefusal ends the wait for the confirmation of a message that was read.
+func (p *publishProgress) recordRefusal() { p.refusedCount.Add(1) }
+
 // trackConfirmations calls flush for the messages so far, again and again until ctx ends.
 func (p *publishProgress) trackConfirmations(ctx context.Context, flush func(context.Context) error) {
 	for retry.Sleep(ctx, confirmationPollInterval) == nil {
-		if p.readCount.Load() == p.confirmedCount.Load() {
+		if p.readCount.Load() == p.confirmedCount.Load()+p.refusedCount.Load() {
+			p.waitingSinceMs.Store(0)
 			continue
 		}
 		p.waitingSinceMs.CompareAndSwap(0, time.Now().UnixMilli())

@@ -11,14 +11,20 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/streamlist"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/publisher"
 )
 
-// cachedNameTimeout is how long publish waits for the ledger before it resolves a name as an earlier run did.
-const cachedNameTimeout = 2 * time.Second
+const (
+	// cachedNameTimeout is how long publish waits for the ledger before it resolves a name as an earlier run did.
+	cachedNameTimeout = 2 * time.Second
+	// routeTimeout is how long a line waits for the route of a stream that has just been created.
+	routeTimeout = 2 * time.Second
+)
 
-// getStateDirectory gives each stream a directory of its own, so that one configuration serves several publish commands at once.
+// getStateDirectory gives each selection of streams a directory of its own, so that one configuration serves several publish commands at once.
 func (c *publishCommand) getStateDirectory(ledger *client.Client, key identity.PublicKey, name string) string {
 	if c.DataDirectory == "" {
 		return ""
@@ -28,12 +34,12 @@ func (c *publishCommand) getStateDirectory(ledger *client.Client, key identity.P
 }
 
 // resolveName works without the ledger after an earlier run, whose state directory records the resolved name.
-func (c *publishCommand) resolveName(s *session, ledger *client.Client, key identity.PrivateKey) (string, error) {
+func (c *publishCommand) resolveName(s *session, ledger *client.Client, key identity.PrivateKey, argument string) (string, error) {
 	hasStateDirectory := func(name string) bool {
 		_, err := os.Stat(c.getStateDirectory(ledger, key.Public(), name))
 		return err == nil
 	}
-	return resolveStreamName(c.Stream, func(name string) (bool, error) {
+	return resolveStreamName(argument, func(name string) (bool, error) {
 		if hasStateDirectory(name) {
 			return true, nil
 		}
@@ -63,4 +69,25 @@ func hasSponsorStream(ctx context.Context, ledger *client.Client, publisherKey i
 		return false, err
 	}
 	return hasStream(ctx, ledger, protocol.SponsorID(page.Streams[0].SponsorId), name)
+}
+
+// findStream resolves the name on a line. It waits once for the route of a wildcard's stream that the ledger already has.
+func (c *publishCommand) findStream(ctx context.Context, sender *publisher.Publisher, name string) (publisher.StreamID, error) {
+	id, err := sender.FindStream(name)
+	if err == nil {
+		return id, nil
+	} else if normalized := streamlist.NormalizeName(name); normalized != name {
+		return c.findStream(ctx, sender, normalized)
+	} else if !protocol.MatchesAnyName(c.Streams, name) {
+		return 0, newUsageError("stream %q is not among the command's arguments", name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
+	defer cancel()
+	if c.awaitedNames[name] || !c.hasStream(ctx, name) {
+		return 0, err
+	}
+	for c.awaitedNames[name] = true; err != nil && retry.Sleep(ctx, routeTimeout/100) == nil; {
+		id, err = sender.FindStream(name)
+	}
+	return id, err
 }

@@ -70,7 +70,8 @@ func TestSignalReportsAnIncompleteLineAndLateInput(t *testing.T) {
 
 func TestLineSplitsAtItsFirstSpaceOrTab(t *testing.T) {
 	for line, expected := range map[string][2]string{"eq.A 1 2": {"eq.A", "1 2"}, "eq.A\t 1": {"eq.A", " 1"}, "eq.A": {"eq.A", ""}, " 1": {"", "1"}} {
-		subject, payload := (&publishCommand{WithSubjects: true}).splitLine([]byte(line))
-		require.Equal(t, expected, [2]string{subject, string(payload)})
+		message, err := (&publishCommand{Streams: []string{"quotes"}, WithSubjects: true}).parseTextLine([]byte(line))
+		require.NoError(t, err)
+		require.Equal(t, expected, [2]string{message.subject, string(message.payload)})
 	}
 }

@@ -46,6 +46,9 @@ func (f sponsorSelector) findStream(s *session, name string) (*apiv1.Stream, err
 }
 
 func (f sponsorSelector) findSource(s *session, name string) (subscriber.Source, error) {
+	if protocol.IsWildcard(name) {
+		return f.findWildcardSource(s, name)
+	}
 	stream, err := f.findStream(s, name)
 	if err != nil {
 		return subscriber.Source{}, err

@@ -3,47 +3,33 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
-	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
 	"time"
-	"unicode/utf8"
 
-	"github.com/streamjury/streamjury/internal/platform/inputfile"
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/cli/streamlist"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
-// maxTokenFileSize exceeds any token that an issuer accepts.
-const maxTokenFileSize = 64 << 10
-
 type subscribeCommand struct {
-	Stream       string   `arg:"" help:"streamjury:// URL from the sponsor, or a stream name to look up on the ledger."`
-	TokenFile    string   `type:"path" env:"STREAMJURY_TOKEN_FILE" placeholder:"FILE" help:"File with the sponsor's token. It is read again for each new ticket."`
+	Streams []string `arg:"" name:"stream" sep:"none" help:"streamjury:// URL from the sponsor, or a stream name to look up on the ledger. One that ends with * selects every stream with that prefix that the token admits, now or later."`
+	tokenFileFlag
 	Subject      []string `sep:"none" placeholder:"PATTERN" help:"Print only messages whose subject matches, such as eq.* or eq.>. May be repeated."`
 	WithSubjects bool     `help:"Print each message's subject and a space before its payload."`
 	Count        uint64   `placeholder:"COUNT" help:"Exit after this many messages."`
-	After        uint64   `xor:"start" placeholder:"SEQUENCE" help:"Resume after this sequence number, as far as relays retain messages."`
-	Latest       bool     `xor:"start" help:"Start with the latest message that relays retain."`
+	After        uint64   `xor:"start" placeholder:"SEQUENCE" help:"Resume one stream after this sequence number, as far as relays retain messages."`
+	Since        string   `xor:"start" placeholder:"TIME" help:"Start at this time, such as 5m or 2027-01-10T09:30:00Z, as far as relays retain messages."`
+	Latest       bool     `xor:"start" help:"Start with the last values: the stream's last message, and that of each retained subject."`
+	CursorFile   string   `type:"path" placeholder:"FILE" help:"Keep the position in each stream in this file, and resume from it if it exists."`
 	LiveBackup   bool     `help:"Receive from two relays at all times: no failover to wait for when one fails, for twice the traffic."`
 	WebSocket    bool     `name:"websocket" help:"Connect to the relays' WebSocket endpoints."`
 	sponsorSelector
-}
-
-// messageLine is one line of --json output. A payload that is not UTF-8 is in base64.
-type messageLine struct {
-	Sequence subscriber.Sequence `json:"sequence"`
-	// SequenceText is for readers whose numbers have 53 bits, such as JavaScript.
-	SequenceText  subscriber.Sequence `json:"sequence_text,string"`
-	PublishedAt   time.Time           `json:"published_at"`
-	RelayID       subscriber.RelayID  `json:"relay_id"`
-	Subject       string              `json:"subject,omitempty"`
-	Payload       *string             `json:"payload,omitempty"`
-	PayloadBase64 []byte              `json:"payload_base64,omitempty"`
 }
 
 // Run continues after messages that no relay retains, and reports them again through its exit code.
@@ -52,128 +38,106 @@ func (c *subscribeCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	// By default a write to a closed pipe ends the process, before it could release its ticket.
+	// By default a write to a closed pipe ends the process, before it could release its tickets.
 	brokenPipes := make(chan os.Signal, 1)
 	signal.Notify(brokenPipes, syscall.SIGPIPE)
 	defer signal.Stop(brokenPipes)
 
-	logger := s.newLogger()
-	receiver := subscriber.NewClient(subscriber.Config{Logger: logger})
+	printer := eventPrinter{
+		output: bufio.NewWriterSize(s.streams.Output, 64<<10), logger: s.newLogger(), isJSON: s.JSON, hasSubjects: c.WithSubjects,
+		hasNames: isWatchlist(c.Streams), arguments: map[string]bool{}, isSubscribed: map[string]bool{},
+	}
+	if c.CursorFile != "" {
+		if printer.file, err = subscriber.OpenCursorFile(c.CursorFile); err != nil {
+			return newUsageError("--cursor-file: %w", err)
+		}
+		defer printer.file.Close()
+		if err := printer.file.Resume(&request); err != nil {
+			return err
+		}
+	}
+	for _, source := range request.Sources {
+		printer.arguments[source.StreamName] = true
+	}
+	receiver := subscriber.NewClient(subscriber.Config{Logger: printer.logger})
 	defer receiver.Close()
-	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
-	defer cancel()
-	subscription, err := receiver.Subscribe(ctx, request)
-	if errors.Is(err, subscriber.ErrInvalidRequest) {
-		return newUsageError("--subject: %w", err)
-	} else if err != nil {
+	if printer.file != nil && request.Cursors == nil { // Every stream gets its first cursor before anything is printed.
+		printer.watchlist, err = receiver.Watch(s.ctx, request)
+	} else {
+		printer.watchlist, err = receiver.StartWatch(request)
+	}
+	if err != nil {
 		return err
 	}
-	defer subscription.Close()
-	logger.Info("subscribed", "stream", request.Source.StreamName)
+	defer printer.watchlist.Close()
 
-	printer := messagePrinter{output: bufio.NewWriter(s.streams.Output), logger: logger, isJSON: s.JSON, hasSubjects: c.WithSubjects}
-	err = cmp.Or(printer.printMessages(s.ctx, subscription, c.Count), printer.output.Flush())
-	if errors.Is(err, syscall.EPIPE) {
+	if err = printer.printEvents(s.ctx, c.Count); errors.Is(err, syscall.EPIPE) {
 		err = nil
 	}
-	if printer.lastGap != nil {
-		return incompleteError{errors.Join(printer.lastGap, err)}
+	if printer.lastLoss != nil {
+		return incompleteError{errors.Join(printer.lastLoss, err)}
 	}
 	return err
 }
 
-func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, err error) {
-	request = subscriber.Request{
-		Subjects: c.Subject, AfterSequence: subscriber.Sequence(c.After), StartAtLatest: c.Latest, LiveBackup: c.LiveBackup, UseWebSocket: c.WebSocket,
-	}
-	if c.TokenFile != "" {
-		if request.Token, err = readTokenFile(c.TokenFile); err != nil {
-			return request, newUsageError("--token-file: %w", err)
-		}
-		// A pipe can be read only once.
-		if info, err := os.Stat(c.TokenFile); err == nil && info.Mode().IsRegular() {
-			request.RefreshToken = followTokenFile(c.TokenFile, request.Token, s.newLogger)
-		}
-	}
-	if !strings.HasPrefix(c.Stream, "streamjury://") {
-		if c.TokenFile != "" && c.Sponsor == "" && c.SponsorKey == "" {
-			return request, newUsageError("stream name %q could belong to any sponsor, which would receive the token: "+
-				"give the stream's URL or --sponsor", c.Stream)
-		}
-		request.Source, err = c.findSource(s, c.Stream)
-	} else if request.Source, err = subscriber.ParseSource(c.Stream); err != nil {
-		err = usageError{err}
-	}
-	return request, err
+// isWatchlist reports whether the arguments can select several streams, so that each line must name its own.
+func isWatchlist(arguments []string) bool {
+	return len(arguments) > 1 || protocol.IsWildcard(arguments[0])
 }
 
-// followTokenFile returns the last token while path is unreadable, so that the subscription is renewed, and ends with that token.
-func followTokenFile(path, lastToken string, newLogger func() *slog.Logger) func(context.Context) (string, error) {
-	return func(context.Context) (string, error) {
-		if token, err := readTokenFile(path); err == nil {
-			lastToken = cmp.Or(token, lastToken) // A shell's redirection empties the file before it writes the next token.
-		} else {
-			newLogger().Warn("cannot read --token-file; the last token applies until it expires", "error", err)
-		}
-		return lastToken, nil
+func (c *subscribeCommand) newRequest(s *session) (request subscriber.WatchRequest, err error) {
+	if request.Request, err = c.loadToken(s); err != nil {
+		return request, err
 	}
-}
-
-func readTokenFile(path string) (string, error) {
-	token, err := inputfile.Read(path, maxTokenFileSize)
-	return strings.TrimSpace(string(token)), err
-}
-
-type messagePrinter struct {
-	output              *bufio.Writer
-	logger              *slog.Logger
-	isJSON, hasSubjects bool
-	lastGap             error
-}
-
-// printMessages prints count messages or, with count 0, all until ctx ends. It flushes whenever it has to wait.
-func (p *messagePrinter) printMessages(ctx context.Context, subscription *subscriber.Subscription, count uint64) error {
-	nonBlocking, cancel := context.WithCancel(ctx)
-	cancel()
-	for printedCount := uint64(0); (count == 0 || printedCount < count) && ctx.Err() == nil; {
-		message, err := subscription.Next(nonBlocking)
-		if errors.Is(err, context.Canceled) {
-			if err = p.output.Flush(); err == nil {
-				message, err = subscription.Next(ctx)
-			}
-		}
-		switch {
-		case err == nil:
-			printedCount++
-			if err := p.printMessage(message); err != nil {
-				return err
-			}
-		case errors.As(err, new(*subscriber.GapError)):
-			p.logger.Warn("gap in the stream", "error", err)
-			p.lastGap = err
-		case !errors.Is(err, ctx.Err()):
-			return err
+	request.Subjects, request.AfterSequence, request.StartAtLatest = c.Subject, subscriber.Sequence(c.After), c.Latest
+	request.LiveBackup, request.UseWebSocket, request.Timeout = c.LiveBackup, c.WebSocket, s.Timeout
+	if c.Since != "" {
+		if request.Since, err = subscriber.ParseSince(c.Since, time.Now()); err != nil {
+			return request, newUsageError("--since: %w", err)
 		}
 	}
-	return nil
+	for _, argument := range c.Streams {
+		source, err := c.resolveSource(s, argument)
+		if err != nil {
+			return request, err
+		}
+		request.Sources = append(request.Sources, source)
+	}
+	if err := request.Validate(); err != nil {
+		return request, usageError{err}
+	}
+	return request, nil
 }
 
-func (p *messagePrinter) printMessage(message subscriber.Message) error {
-	if !p.isJSON {
-		// A bufio.Writer returns its first error from every later write.
-		if p.hasSubjects {
-			_, _ = p.output.WriteString(message.Subject + " ")
+func (c *subscribeCommand) resolveSource(s *session, argument string) (subscriber.Source, error) {
+	if strings.HasPrefix(argument, "streamjury://") {
+		source, err := subscriber.ParseSource(argument)
+		if err != nil {
+			err = usageError{err}
 		}
-		_, _ = p.output.Write(message.Payload)
-		return p.output.WriteByte('\n')
+		return source, err
 	}
-	line := messageLine{
-		Sequence: message.Sequence, SequenceText: message.Sequence, PublishedAt: message.PublishedAt.UTC(), RelayID: message.Relay, Subject: message.Subject,
+	if c.TokenFile != "" && c.Sponsor == "" && c.SponsorKey == "" {
+		return subscriber.Source{}, newUsageError("stream name %q could belong to any sponsor, which would receive the token: give the stream's URL or --sponsor", argument)
 	}
-	if utf8.Valid(message.Payload) {
-		line.Payload = new(string(message.Payload))
-	} else {
-		line.PayloadBase64 = message.Payload
+	return c.findSource(s, argument)
+}
+
+// findWildcardSource needs no stream, so that a watchlist can precede the first one.
+func (f sponsorSelector) findWildcardSource(s *session, pattern string) (subscriber.Source, error) {
+	sponsorID, err := f.findSponsorID(s)
+	if err != nil {
+		return subscriber.Source{}, err
+	} else if sponsorID == 0 {
+		return subscriber.Source{}, newUsageError("wildcard %q needs --sponsor or --sponsor-key", pattern)
 	}
-	return json.NewEncoder(p.output).Encode(line)
+	sponsor, err := query(s, (*client.Client).GetSponsor, sponsorID)
+	if err != nil {
+		return subscriber.Source{}, err
+	}
+	services := sponsor.GetServices()
+	return newSource(&apiv1.StreamRoute{
+		Name: streamlist.NormalizeName(pattern), SponsorKey: sponsor.GetKey(), ServiceKey: services.GetServiceKey(), ServiceKeyEndorsement: services.GetEndorsement(),
+		PreviousServiceKey: sponsor.GetPreviousServiceKey(), IssuerAddress: cmp.Or(services.GetIssuerAddresses()...), IssuerAddresses: services.GetIssuerAddresses(),
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,8 +25,7 @@ func TestTokenFileIsReadAsEditorsSaveItAndIsBounded(t *testing.T) {
 func TestDeletedTokenFileLeavesTheLastToken(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(path, []byte("first"), 0o600))
-	command := subscribeCommand{Stream: "streamjury://" + strings.Repeat("0", 64) + "@issuer.example:1/quotes", TokenFile: path}
-	request, err := command.newRequest(&session{globalFlags: &globalFlags{}, streams: Streams{Error: io.Discard}})
+	request, err := tokenFileFlag{path}.loadToken(&session{globalFlags: &globalFlags{}, streams: Streams{Error: io.Discard}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, []byte("second"), 0o600))
 	for _, changeFile := range []func() error{

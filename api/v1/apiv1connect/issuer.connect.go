@@ -60,6 +60,9 @@ const (
 	// IssuerServiceGetPayloadSecretsProcedure is the fully-qualified name of the IssuerService's
 	// GetPayloadSecrets RPC.
 	IssuerServiceGetPayloadSecretsProcedure = "/streamjury.v1.IssuerService/GetPayloadSecrets"
+	// IssuerServiceListAdmittedStreamsProcedure is the fully-qualified name of the IssuerService's
+	// ListAdmittedStreams RPC.
+	IssuerServiceListAdmittedStreamsProcedure = "/streamjury.v1.IssuerService/ListAdmittedStreams"
 )
 
 // IssuerServiceClient is a client for the streamjury.v1.IssuerService service.
@@ -87,6 +90,8 @@ type IssuerServiceClient interface {
 	// GetPayloadSecrets gives another issuer the secrets that it lacks. The client certificate must be the sponsor's
 	// service key.
 	GetPayloadSecrets(context.Context, *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error)
+	// ListAdmittedStreams names the open streams that a token admits, for a watchlist with a wildcard.
+	ListAdmittedStreams(context.Context, *v1.ListAdmittedStreamsRequest) (*v1.ListAdmittedStreamsResponse, error)
 }
 
 // NewIssuerServiceClient constructs a client for the streamjury.v1.IssuerService service. By
@@ -154,6 +159,12 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("GetPayloadSecrets")),
 			connect.WithClientOptions(opts...),
 		),
+		listAdmittedStreams: connect.NewClient[v1.ListAdmittedStreamsRequest, v1.ListAdmittedStreamsResponse](
+			httpClient,
+			baseURL+IssuerServiceListAdmittedStreamsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("ListAdmittedStreams")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -168,6 +179,7 @@ type issuerServiceClient struct {
 	getIssuerStatus      *connect.Client[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse]
 	restorePayloadSecret *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
 	getPayloadSecrets    *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
+	listAdmittedStreams  *connect.Client[v1.ListAdmittedStreamsRequest, v1.ListAdmittedStreamsResponse]
 }
 
 // IssueTickets calls streamjury.v1.IssuerService.IssueTickets.
@@ -251,6 +263,15 @@ func (c *issuerServiceClient) GetPayloadSecrets(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// ListAdmittedStreams calls streamjury.v1.IssuerService.ListAdmittedStreams.
+func (c *issuerServiceClient) ListAdmittedStreams(ctx context.Context, req *v1.ListAdmittedStreamsRequest) (*v1.ListAdmittedStreamsResponse, error) {
+	response, err := c.listAdmittedStreams.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // IssuerServiceHandler is an implementation of the streamjury.v1.IssuerService service.
 type IssuerServiceHandler interface {
 	// IssueTickets issues or renews the tickets of a watchlist. Any issuer serves any stream.
@@ -276,6 +297,8 @@ type IssuerServiceHandler interface {
 	// GetPayloadSecrets gives another issuer the secrets that it lacks. The client certificate must be the sponsor's
 	// service key.
 	GetPayloadSecrets(context.Context, *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error)
+	// ListAdmittedStreams names the open streams that a token admits, for a watchlist with a wildcard.
+	ListAdmittedStreams(context.Context, *v1.ListAdmittedStreamsRequest) (*v1.ListAdmittedStreamsResponse, error)
 }
 
 // NewIssuerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -339,6 +362,12 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("GetPayloadSecrets")),
 		connect.WithHandlerOptions(opts...),
 	)
+	issuerServiceListAdmittedStreamsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceListAdmittedStreamsProcedure,
+		svc.ListAdmittedStreams,
+		connect.WithSchema(issuerServiceMethods.ByName("ListAdmittedStreams")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/streamjury.v1.IssuerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case IssuerServiceIssueTicketsProcedure:
@@ -359,6 +388,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceRestorePayloadSecretHandler.ServeHTTP(w, r)
 		case IssuerServiceGetPayloadSecretsProcedure:
 			issuerServiceGetPayloadSecretsHandler.ServeHTTP(w, r)
+		case IssuerServiceListAdmittedStreamsProcedure:
+			issuerServiceListAdmittedStreamsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -402,4 +433,8 @@ func (UnimplementedIssuerServiceHandler) RestorePayloadSecret(context.Context, *
 
 func (UnimplementedIssuerServiceHandler) GetPayloadSecrets(context.Context, *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.GetPayloadSecrets is not implemented"))
+}
+
+func (UnimplementedIssuerServiceHandler) ListAdmittedStreams(context.Context, *v1.ListAdmittedStreamsRequest) (*v1.ListAdmittedStreamsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ListAdmittedStreams is not implemented"))
 }

@@ -10,37 +10,6 @@ import (
 	"github.com/streamjury/streamjury/subscriber"
 )
 
-type eventKind string
-
-const (
-	eventMessage eventKind = "message"
-	eventGap     eventKind = "gap"
-	// eventSubscribed precedes every message that is published later.
-	eventSubscribed eventKind = "subscribed"
-	// eventError reports a subscription that has failed or ended. The watch retries it while its stream is listed.
-	eventError eventKind = "error"
-)
-
-// event is what a watch reports about one stream.
-type event struct {
-	kind       eventKind
-	streamName string
-	// previous is the stream's cursor before this event.
-	previous subscriber.Sequence
-	message  subscriber.Message
-	gap      *subscriber.GapError
-	err      error
-}
-
-// getCursor returns the sequence number after which a later watch continues. A gap does not advance it, because the range of an
-// uncertain one can include messages that are still to come.
-func (e *event) getCursor() subscriber.Sequence {
-	if e.kind == eventMessage {
-		return e.message.Sequence
-	}
-	return max(e.previous, cursorAtOldest)
-}
-
 // document is the JSON form of an event, and of the result of publishing. Sequence numbers are strings, because they exceed 2^53.
 type document struct {
 	Stream        string               `json:"stream,omitempty"`
@@ -71,20 +40,20 @@ func (d document) encodeJSON() []byte {
 	return encoded
 }
 
-func (e *event) encodeJSON() []byte {
-	result := document{Stream: e.streamName}
-	switch e.kind {
-	case eventMessage:
-		result.Sequence, result.PublishedAt, result.Subject = e.message.Sequence, e.message.PublishedAt.UTC(), e.message.Subject
-		if utf8.Valid(e.message.Payload) {
-			result.Payload = new(string(e.message.Payload))
+func encodeEvent(e *subscriber.Event) []byte {
+	result := document{Stream: e.StreamName}
+	switch e.Kind {
+	case subscriber.EventMessage:
+		result.Sequence, result.PublishedAt, result.Subject = e.Sequence, e.PublishedAt.UTC(), e.Subject
+		if utf8.Valid(e.Payload) {
+			result.Payload = new(string(e.Payload))
 		} else {
-			result.PayloadBase64 = e.message.Payload
+			result.PayloadBase64 = e.Payload
 		}
-	case eventGap:
-		result.After, result.Through, result.IsUncertain = &e.gap.After, e.gap.Through, &e.gap.IsUncertain
-	case eventError:
-		result.Error = e.err.Error()
+	case subscriber.EventGap:
+		result.After, result.Through, result.IsUncertain = &e.Gap.After, e.Gap.Through, &e.Gap.IsUncertain
+	case subscriber.EventError:
+		result.Error = e.Err.Error()
 	}
 	return result.encodeJSON()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -27,6 +28,10 @@ const (
 	slowClientTimeout = 10 * time.Second
 	// shutdownTimeout is the time to publish and confirm the input that has arrived before a shutdown.
 	shutdownTimeout = 5 * time.Second
+	// receiveBufferSize bounds the messages that wait for the NATS output, and those that wait for all HTTP clients.
+	receiveBufferSize = 32 << 20
+	// maxClientSubscriptions bounds the subscriptions of all HTTP clients, each of which has a connection to a relay.
+	maxClientSubscriptions = 4096
 )
 
 // Config configures a gateway. It needs a Publisher, a Watchlist, or both.
@@ -34,9 +39,8 @@ type Config struct {
 	DataDirectory string
 	// Publisher needs no StateDirectory or Logger.
 	Publisher *publisher.Config
-	Watchlist Watchlist
-	// Request has the token and the options of every subscription.
-	Request      subscriber.Request
+	// Watchlist has the streams that the gateway may subscribe to, the token, and the start of the NATS output.
+	Watchlist    subscriber.WatchRequest
 	Access       Access
 	HTTPListener net.Listener
 	NATS         NATSConfig
@@ -51,9 +55,10 @@ type Config struct {
 type gateway struct {
 	Config
 	// sender is nil without Config.Publisher.
-	sender   *sender
-	receiver *subscriber.Client
-	metrics  metrics
+	sender *sender
+	// receiver serves the NATS output, and sharedReceiver the clients that have subscriptions of their own.
+	receiver, sharedReceiver *subscriber.Client
+	metrics                  metrics
 	// failureLog keeps a feed of bad messages from filling the log.
 	failureLog rate.Sometimes
 	// stop ends the gateway with an error.
@@ -74,10 +79,13 @@ func Run(parent context.Context, config Config) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	g := &gateway{
-		Config: config, receiver: subscriber.NewClient(subscriber.Config{Logger: config.Logger}),
-		metrics: newMetrics(config.Metrics), failureLog: rate.Sometimes{Interval: time.Second}, stop: stop,
+		Config: config, receiver: subscriber.NewClient(subscriber.Config{Logger: config.Logger, BufferSize: receiveBufferSize}),
+		sharedReceiver: subscriber.NewClient(subscriber.Config{Logger: config.Logger, BufferSize: receiveBufferSize, MaxSubscriptions: maxClientSubscriptions}),
+		metrics:        newMetrics(config.Metrics), failureLog: rate.Sometimes{Interval: time.Second}, stop: stop,
 	}
+	g.Watchlist.Timeout = config.Timeout
 	defer g.receiver.Close()
+	defer g.sharedReceiver.Close()
 	err := g.serve(ctx)
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause
@@ -167,12 +175,26 @@ func (g *gateway) openInput(ctx, drainContext context.Context, connection *nats.
 
 func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forward func(), err error) {
 	output := &natsOutput{gateway: g, connection: connection}
-	if output.file, err = openCursorFile(filepath.Join(g.DataDirectory, "cursors.json")); err == nil && g.NATS.ReplayRetention > 0 {
+	if output.file, err = subscriber.OpenCursorFile(filepath.Join(g.DataDirectory, "cursors.json")); err == nil && g.NATS.ReplayRetention > 0 {
 		err = output.createReplayStream(ctx)
 	}
-	return func() { g.repeatSession(ctx, "the NATS output", output.runSession) }, err
+	return func() {
+		defer output.file.Close()
+		g.repeatSession(ctx, "the NATS output", output.runSession)
+	}, err
 }
 
-func (g *gateway) newWatch(list Watchlist, resumeCursors cursors) watch {
-	return watch{client: g.receiver, request: g.Request, watchlist: list, resumeCursors: resumeCursors, timeout: g.Timeout, logger: g.Logger}
+// selectStreams returns the intersection of the watchlist and pattern, to start with new messages.
+func (g *gateway) selectStreams(pattern string) subscriber.WatchRequest {
+	selected := g.Watchlist
+	selected.Sources, selected.StartAtLatest = nil, false
+	for _, source := range g.Watchlist.Sources {
+		if protocol.MatchesName(source.StreamName, pattern) {
+			source.StreamName = pattern
+		}
+		if protocol.MatchesName(pattern, source.StreamName) {
+			selected.Sources = append(selected.Sources, source)
+		}
+	}
+	return selected
 }

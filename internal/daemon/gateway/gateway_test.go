@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -26,7 +24,7 @@ func FuzzSubjectsRoundTrip(f *testing.F) {
 			return
 		}
 		for _, subject := range []string{"", "_.a._"} {
-			encoded := formatEventSubject(encodeStreamName(name), &event{kind: eventMessage, message: subscriber.Message{Subject: subject}})
+			encoded := formatEventSubject(encodeStreamName(name), &subscriber.Event{Kind: subscriber.EventMessage, Message: subscriber.Message{Subject: subject}})
 			require.True(t, server.IsValidPublishSubject(encoded), encoded)
 			require.False(t, strings.ContainsAny(encoded, "/+#"), encoded)
 			parsedName, parsedSubject, err := parseInputSubject(encoded)
@@ -64,8 +62,7 @@ func TestRoutes(t *testing.T) {
 }
 
 func TestWatchlistSelection(t *testing.T) {
-	list := Watchlist{Sources: []subscriber.Source{{StreamName: "quotes"}, {StreamName: "scores/*"}}}
-	require.NoError(t, list.Validate())
+	list := gateway{Config: Config{Watchlist: subscriber.WatchRequest{Sources: []subscriber.Source{{StreamName: "quotes"}, {StreamName: "scores/*"}}}}}
 	for pattern, expected := range map[string][]string{
 		"*": {"quotes", "scores/*"}, "scores/1": {"scores/1"}, "scores/a*": {"scores/a*"}, "q*": {"quotes"}, "quote": nil,
 	} {
@@ -75,35 +72,15 @@ func TestWatchlistSelection(t *testing.T) {
 		}
 		require.Equal(t, expected, names, pattern)
 	}
-	list.Sources = append(list.Sources, subscriber.Source{StreamName: "scores/1"})
-	require.ErrorContains(t, list.Validate(), "overlap")
 }
 
 func TestCursorsOfRequest(t *testing.T) {
 	parsed, err := parseCursors("a*", []string{"a:b:18446744073709551615", "a:2"})
 	require.NoError(t, err)
-	require.Equal(t, cursors{"a:b": 1<<64 - 1, "a": 2}, parsed)
+	require.Equal(t, subscriber.Cursors{"a:b": 1<<64 - 1, "a": 2}, parsed)
 	for _, value := range []string{"5", "b:5", "a:", "a:-1"} {
 		_, err := parseCursors("a*", []string{value})
 		require.Error(t, err, value)
-	}
-}
-
-func TestCursorFileFormat(t *testing.T) {
-	const released = `{"format_version":1,"cursors":{"quotes":1932251587340238849}}`
-	path := filepath.Join(t.TempDir(), "cursors.json")
-	require.NoError(t, os.WriteFile(path, []byte(released), 0o600))
-	file, err := openCursorFile(path)
-	require.NoError(t, err)
-	require.Equal(t, cursors{"quotes": 1932251587340238849}, file.cursors)
-	require.NoError(t, file.save(file.cursors))
-	saved, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, released, string(saved))
-	for _, content := range []string{"", `{"format_version":2,"cursors":{}}`, `{"format_version":1}`} {
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		_, err := openCursorFile(path)
-		require.ErrorContains(t, err, path)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/rs/cors"
 	"golang.org/x/net/netutil"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -126,53 +127,60 @@ func (g *gateway) handlePublish(writer http.ResponseWriter, request *http.Reques
 }
 
 // parseCursors returns nil for a request that does not resume. A value is SEQUENCE or, for a wildcard, NAME:SEQUENCE.
-func parseCursors(pattern string, values []string) (result cursors, err error) {
+func parseCursors(pattern string, values []string) (result subscriber.Cursors, err error) {
 	for _, value := range values {
 		name, digits := pattern, value
 		if index := strings.LastIndexByte(value, ':'); index >= 0 {
 			name, digits = value[:index], value[index+1:]
 		}
 		sequence, err := strconv.ParseUint(digits, 10, 64)
-		if err != nil || isWildcard(name) || !matchesName(pattern, name) {
+		if err != nil || protocol.IsWildcard(name) || !protocol.MatchesName(pattern, name) {
 			return nil, fmt.Errorf("cursor is %q, expected SEQUENCE for one stream, or NAME:SEQUENCE with a name that matches %q", value, pattern)
 		}
 		if result == nil {
-			result = cursors{}
+			result = subscriber.Cursors{}
 		}
-		result[name] = subscriber.Sequence(sequence)
+		result[name] = max(subscriber.Sequence(sequence), subscriber.Oldest)
 	}
 	return result, nil
 }
 
-// newRequestWatch returns the HTTP status of any error.
-func (g *gateway) newRequestWatch(request *http.Request) (result watch, status int, err error) {
+// parseWatchRequest returns the HTTP status of any error.
+func (g *gateway) parseWatchRequest(request *http.Request) (result subscriber.WatchRequest, status int, err error) {
 	pattern := request.PathValue("name")
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return result, http.StatusBadRequest, err
+	if result = g.selectStreams(pattern); len(result.Sources) == 0 {
+		return result, http.StatusNotFound, fmt.Errorf("the gateway's watchlist has no stream that matches %q", pattern)
 	}
+	query, queryErr := url.ParseQuery(request.URL.RawQuery)
 	values, lastID := query["after"], request.Header.Get("Last-Event-ID")
 	if lastID != "" && lastID != watchlistEventID {
 		values = []string{lastID}
 	}
-	resumeCursors, err := parseCursors(pattern, values)
+	var cursorErr, sinceErr, latestErr error
+	if result.Cursors, cursorErr = parseCursors(pattern, values); query.Has("since") {
+		result.Since, sinceErr = subscriber.ParseSince(query.Get("since"), time.Now())
+	}
+	if result.Cursors == nil && lastID != "" {
+		result.Cursors = subscriber.Cursors{}
+	}
+	result.StartAtLatest, latestErr = parseFlag(query, "latest")
+	result.Subjects = query["subject"]
+	return result, http.StatusBadRequest, cmp.Or(queryErr, cursorErr, sinceErr, latestErr, result.Validate())
+}
+
+// parseFlag takes a parameter without a value as true.
+func parseFlag(query url.Values, name string) (bool, error) {
+	isSet, err := strconv.ParseBool(cmp.Or(query.Get(name), strconv.FormatBool(query.Has(name))))
 	if err != nil {
-		return result, http.StatusBadRequest, err
+		return false, fmt.Errorf("parameter %s is %q, expected true or false", name, query.Get(name))
 	}
-	if resumeCursors == nil && lastID != "" {
-		resumeCursors = cursors{}
-	}
-	selected := g.Watchlist.selectStreams(pattern)
-	if len(selected.Sources) == 0 {
-		return result, http.StatusNotFound, fmt.Errorf("the gateway's watchlist has no stream that matches %q", pattern)
-	}
-	return g.newWatch(selected, resumeCursors), http.StatusOK, nil
+	return isSet, nil
 }
 
 // handleSubscribe sends server-sent events until the client disconnects or is too slow.
 func (g *gateway) handleSubscribe(writer http.ResponseWriter, request *http.Request) {
 	pattern := request.PathValue("name")
-	requested, status, err := g.newRequestWatch(request)
+	requested, status, err := g.parseWatchRequest(request)
 	if err != nil {
 		writeDocument(writer, status, document{Stream: pattern, Error: err.Error()})
 		return
@@ -183,44 +191,45 @@ func (g *gateway) handleSubscribe(writer http.ResponseWriter, request *http.Requ
 	if request.Method == http.MethodHead {
 		return
 	}
-	events, stop := requested.start(request.Context())
-	defer stop()
-	if err := writeEvents(request.Context(), writer, events, isWildcard(pattern), slowClientTimeout); errors.Is(err, os.ErrDeadlineExceeded) {
+	watchlist, _ := g.sharedReceiver.StartWatch(requested) // The request is valid.
+	defer watchlist.Close()
+	if err := writeEvents(request.Context(), writer, watchlist, protocol.IsWildcard(pattern)); errors.Is(err, os.ErrDeadlineExceeded) {
 		g.metrics.slowHTTPClients.Inc()
 		g.Logger.Warn("disconnected a slow HTTP client", "address", request.RemoteAddr, "stream", pattern)
 	}
 }
 
-// writeEvents fails unless the client empties the queue of events within timeout, each time that the queue has any.
-func writeEvents(ctx context.Context, writer http.ResponseWriter, events <-chan event, isWatchlist bool, timeout time.Duration) error {
+// writeEvents fails unless the client takes all events that have arrived within slowClientTimeout, each time that there are any.
+func writeEvents(ctx context.Context, writer http.ResponseWriter, watchlist *subscriber.Watchlist, isWildcard bool) error {
 	controller, output := http.NewResponseController(writer), bufio.NewWriterSize(writer, 32<<10)
-	writeEvent := func(next event) error {
-		id := watchlistEventID
-		if !isWatchlist {
-			id = strconv.FormatUint(uint64(next.getCursor()), 10)
-		}
-		_, err := fmt.Fprintf(output, "event: %s\nid: %s\ndata: %s\n\n", next.kind, id, next.encodeJSON())
-		return err
-	}
-	ticker := time.NewTicker(commentInterval)
-	defer ticker.Stop()
-	err := controller.SetReadDeadline(time.Time{})
-	for err == nil {
-		if err := cmp.Or(output.Flush(), controller.Flush()); err != nil {
+	nonBlocking, cancel := context.WithCancel(ctx)
+	cancel()
+	for err := controller.SetReadDeadline(time.Time{}); ; {
+		if err = cmp.Or(err, output.Flush(), controller.Flush(), ctx.Err()); err != nil {
 			return err
 		}
-		select {
-		case next := <-events:
-			err = cmp.Or(controller.SetWriteDeadline(time.Now().Add(timeout)), writeEvent(next))
-			for err == nil && len(events) > 0 && ctx.Err() == nil {
-				err = writeEvent(<-events)
-			}
-		case <-ticker.C:
+		idle, cancel := context.WithTimeout(ctx, commentInterval)
+		next, waitErr := watchlist.Next(idle)
+		cancel()
+		if err = controller.SetWriteDeadline(time.Now().Add(slowClientTimeout)); waitErr != nil {
 			_, _ = output.WriteString(":\n\n")
-			err = controller.SetWriteDeadline(time.Now().Add(timeout))
-		case <-ctx.Done():
-			err = ctx.Err()
+		}
+		for ; waitErr == nil && err == nil && ctx.Err() == nil; next, waitErr = watchlist.Next(nonBlocking) {
+			if err = writeEvent(output, &next, isWildcard); errors.Is(next.Err, subscriber.ErrTooManyStreams) {
+				err = next.Err
+			}
 		}
 	}
+}
+
+// writeEvent omits the ID while the stream has no cursor, so that a client which reconnects starts as it first did.
+func writeEvent(output io.Writer, next *subscriber.Event, isWildcard bool) error {
+	id := ""
+	if isWildcard {
+		id = "id: " + watchlistEventID + "\n"
+	} else if next.Cursor != 0 {
+		id = fmt.Sprintf("id: %d\n", next.Cursor)
+	}
+	_, err := fmt.Fprintf(output, "event: %s\n%sdata: %s\n\n", next.Kind, id, encodeEvent(next))
 	return err
 }

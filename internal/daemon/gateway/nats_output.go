@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"strconv"
 	"time"
 
@@ -27,12 +26,12 @@ const (
 type natsOutput struct {
 	*gateway
 	connection *nats.Conn
-	file       *cursorFile
+	file       *subscriber.CursorFile
 }
 
 // checkpoint is a set of cursors that may be saved once the server has what precedes them.
 type checkpoint struct {
-	cursors cursors
+	cursors subscriber.Cursors
 	// acknowledgements are JetStream's answers to the messages since the previous checkpoint.
 	acknowledgements []jetstream.PubAckFuture
 }
@@ -46,7 +45,8 @@ type outputSession struct {
 	// reused serves every message that core NATS takes, because PublishMsg keeps none.
 	reused         nats.Msg
 	reconnectCount uint64
-	progress       checkpoint
+	// acknowledgements are those of the next checkpoint.
+	acknowledgements []jetstream.PubAckFuture
 }
 
 func (n *natsOutput) createReplayStream(ctx context.Context) error {
@@ -81,15 +81,18 @@ func (n *natsOutput) runSession(ctx context.Context) (err error) {
 		}
 		defer session.replay.client.CleanupPublisher()
 	}
-	resumeCursors := n.file.cursors
-	if resumeCursors == nil { // Only one session may start live, even if it ends before its first checkpoint.
-		if err := n.file.save(cursors{}); err != nil {
-			return err
-		}
+	request := n.Watchlist
+	if err := n.file.Resume(&request); err != nil {
+		return err
 	}
-	session.progress.cursors = maps.Clone(n.file.cursors)
-	events, stop := n.newWatch(n.Watchlist, resumeCursors).start(deliveryContext)
-	defer stop()
+	watchlist, err := n.receiver.StartWatch(request)
+	if err != nil {
+		return err
+	}
+	defer watchlist.Close()
+	ctx, stopForwarding := context.WithCancel(ctx)
+	defer stopForwarding()
+	defer context.AfterFunc(deliveryContext, stopForwarding)()
 
 	checkpoints := make(chan checkpoint)
 	var saver errgroup.Group
@@ -101,35 +104,34 @@ func (n *natsOutput) runSession(ctx context.Context) (err error) {
 		}
 		return context.Cause(deliveryContext)
 	})
-	if err := session.forwardEvents(ctx, deliveryContext, events, checkpoints); err != nil {
+	if err := session.forwardEvents(ctx, deliveryContext, watchlist, checkpoints); err != nil {
 		fail(err)
 	}
-	checkpoints <- session.progress
+	checkpoints <- checkpoint{watchlist.GetCursors(), session.acknowledgements}
 	close(checkpoints)
 	return saver.Wait()
 }
 
-func (s *outputSession) forwardEvents(ctx, deliveryContext context.Context, events <-chan event, checkpoints chan<- checkpoint) error {
-	ticker := time.NewTicker(checkpointInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case next := <-events:
-			if err := s.publishEvent(deliveryContext, &next); err != nil {
+func (s *outputSession) forwardEvents(ctx, deliveryContext context.Context, watchlist *subscriber.Watchlist, checkpoints chan<- checkpoint) error {
+	for ctx.Err() == nil {
+		interval, cancel := context.WithTimeout(ctx, checkpointInterval)
+		for interval.Err() == nil {
+			next, err := watchlist.Next(interval)
+			if err != nil {
+				break
+			} else if err := s.publishEvent(deliveryContext, &next); err != nil {
+				cancel()
 				return err
 			}
-		case <-ticker.C:
-			select {
-			case checkpoints <- checkpoint{maps.Clone(s.progress.cursors), s.progress.acknowledgements}:
-				s.progress.acknowledgements = nil
-			default:
-			}
-		case <-deliveryContext.Done():
-			return nil
-		case <-ctx.Done():
-			return nil
+		}
+		cancel()
+		select {
+		case checkpoints <- checkpoint{watchlist.GetCursors(), s.acknowledgements}:
+			s.acknowledgements = nil
+		default:
 		}
 	}
+	return nil
 }
 
 // outputStream is what a session keeps about one stream.
@@ -142,49 +144,47 @@ type outputStream struct {
 	storedSequence uint64
 }
 
-func (s *outputSession) formatMessage(stream *outputStream, next *event) *nats.Msg {
+func (s *outputSession) formatMessage(stream *outputStream, next *subscriber.Event) *nats.Msg {
 	subject := formatEventSubject(stream.subjectPrefix, next)
-	if next.kind != eventMessage {
-		if next.kind == eventGap {
+	if next.Kind != subscriber.EventMessage {
+		if next.Kind == subscriber.EventGap {
 			stream.previous = "0"
 		}
-		return &nats.Msg{Subject: subject, Data: next.encodeJSON()}
+		return &nats.Msg{Subject: subject, Data: encodeEvent(next)}
 	}
-	sequence, previous := strconv.FormatUint(uint64(next.message.Sequence), 10), stream.previous
+	sequence, previous := strconv.FormatUint(uint64(next.Sequence), 10), stream.previous
 	stream.previous = sequence
 	if s.replay != nil {
 		header := nats.Header{sequenceHeader: {sequence}, previousHeader: {previous}}
-		return &nats.Msg{Subject: subject, Data: next.message.Payload, Header: header}
+		return &nats.Msg{Subject: subject, Data: next.Payload, Header: header}
 	}
-	s.reused.Subject, s.reused.Data = subject, next.message.Payload
+	s.reused.Subject, s.reused.Data = subject, next.Payload
 	s.reused.Header[sequenceHeader][0], s.reused.Header[previousHeader][0] = sequence, previous
 	return &s.reused
 }
 
-func (s *outputSession) publishEvent(ctx context.Context, next *event) (err error) {
-	stream := s.streams[next.streamName]
+func (s *outputSession) publishEvent(ctx context.Context, next *subscriber.Event) (err error) {
+	stream := s.streams[next.StreamName]
 	if stream == nil {
 		stream = &outputStream{
-			subjectPrefix: s.NATS.Prefix + ".out." + encodeStreamName(next.streamName), previous: strconv.FormatUint(uint64(next.previous), 10),
+			subjectPrefix: s.NATS.Prefix + ".out." + encodeStreamName(next.StreamName), previous: strconv.FormatUint(uint64(next.Cursor), 10),
 		}
 		if s.replay != nil {
 			if stream.storedSequence, err = s.replay.readLastSequence(ctx, stream.subjectPrefix); err != nil {
 				return err
 			}
 		}
-		s.streams[next.streamName] = stream
+		s.streams[next.StreamName] = stream
 	}
-	s.progress.cursors[next.streamName] = next.getCursor()
-	if errors.Is(next.err, subscriber.ErrUnknownStream) { // Closed streams must not accumulate.
-		delete(s.progress.cursors, next.streamName)
-		delete(s.streams, next.streamName)
+	if errors.Is(next.Err, subscriber.ErrUnknownStream) { // Closed streams must not accumulate.
+		delete(s.streams, next.StreamName)
 	}
-	if next.kind == eventSubscribed {
+	if next.Kind == subscriber.EventSubscribed {
 		s.metrics.subscriptions.Inc()
 		return nil
 	}
 	message := s.formatMessage(stream, next)
-	if next.kind == eventMessage && uint64(next.message.Sequence) <= stream.storedSequence {
+	if next.Kind == subscriber.EventMessage && uint64(next.Sequence) <= stream.storedSequence {
 		return nil
 	}
 	// After a reconnection this message could overtake those that were lost with the connection.
@@ -196,9 +196,9 @@ func (s *outputSession) publishEvent(ctx context.Context, next *event) (err erro
 	} else {
 		var future jetstream.PubAckFuture
 		future, err = s.replay.appendMessage(message)
-		s.progress.acknowledgements = append(s.progress.acknowledgements, future)
+		s.acknowledgements = append(s.acknowledgements, future)
 	}
-	s.metrics.forwardedEvents.WithLabelValues(string(next.kind)).Inc()
+	s.metrics.forwardedEvents.WithLabelValues(string(next.Kind)).Inc()
 	return err
 }
 
@@ -223,8 +223,5 @@ func (s *outputSession) saveCheckpoint(ctx context.Context, next checkpoint) err
 		s.stop(err)
 		return err
 	}
-	if maps.Equal(next.cursors, s.file.cursors) {
-		return nil
-	}
-	return s.file.save(next.cursors)
+	return s.file.Save(next.cursors)
 }

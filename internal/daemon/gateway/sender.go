@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"slices"
-	"sync"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/publisher"
 )
 
@@ -15,8 +13,6 @@ import (
 type sender struct {
 	config    publisher.Config
 	publisher *publisher.Publisher
-	// streamIDs caches FindStream, which takes linear time.
-	streamIDs sync.Map
 }
 
 // receipt is a message that the publisher has accepted.
@@ -27,19 +23,8 @@ type receipt struct {
 
 // publishMessage waits under backpressure. After an error the message is not sent.
 func (s *sender) publishMessage(ctx context.Context, streamName, subject string, payload []byte) (accepted receipt, err error) {
-	id, isCached := s.streamIDs.Load(streamName)
-	if !isCached {
-		if id, err = s.publisher.FindStream(streamName); err != nil {
-			return accepted, err
-		}
-		s.streamIDs.Store(streamName, id)
-	}
-	accepted.streamID = id.(publisher.StreamID)
-	accepted.sequence, err = s.publisher.PublishWithSubject(ctx, accepted.streamID, subject, payload)
-	if errors.Is(err, publisher.ErrUnknownStream) {
-		if s.streamIDs.Delete(streamName); isCached { // A new stream may have the name of a closed one.
-			return s.publishMessage(ctx, streamName, subject, payload)
-		}
+	if accepted.streamID, err = s.publisher.FindStream(streamName); err == nil {
+		accepted.sequence, err = s.publisher.PublishWithSubject(ctx, accepted.streamID, subject, payload)
 	}
 	return accepted, err
 }
@@ -58,7 +43,7 @@ func (s *sender) listOpenStreams(ctx context.Context) (map[string]bool, error) {
 		}
 		for _, stream := range page.GetStreams() {
 			name := stream.GetSettings().GetName()
-			names[name] = len(s.config.StreamNames) == 0 || slices.Contains(s.config.StreamNames, name)
+			names[name] = protocol.MatchesAnyName(s.config.StreamNames, name)
 		}
 	}
 	return names, nil

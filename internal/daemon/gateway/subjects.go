@@ -11,6 +11,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"github.com/streamjury/streamjury/publisher"
+	"github.com/streamjury/streamjury/subscriber"
 )
 
 const (
@@ -42,14 +43,14 @@ func encodeStreamName(name string) string {
 }
 
 // formatEventSubject returns the NATS subject of an event, given the prefix and the encoded name of its stream.
-func formatEventSubject(streamPrefix string, e *event) string {
+func formatEventSubject(streamPrefix string, e *subscriber.Event) string {
 	switch {
-	case e.kind != eventMessage:
-		return streamPrefix + "." + nameTerminator + string(e.kind)
-	case e.message.Subject == "":
+	case e.Kind != subscriber.EventMessage:
+		return streamPrefix + "." + nameTerminator + string(e.Kind)
+	case e.Subject == "":
 		return streamPrefix + "." + nameTerminator
 	}
-	return streamPrefix + "." + nameTerminator + "." + e.message.Subject
+	return streamPrefix + "." + nameTerminator + "." + e.Subject
 }
 
 // parseInputSubject splits NAME._.SUBJECT, NAME._ or NAME.

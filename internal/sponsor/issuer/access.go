@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
@@ -116,11 +117,7 @@ func (v *tokenVerifier) authorizeStream(ctx context.Context, token, streamName s
 		v.token = token
 		v.claims, v.err = v.access.authenticateToken(ctx, token, now)
 	}
-	matchesStream := func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return pattern == streamName || (isPrefix && strings.HasPrefix(streamName, prefix))
-	}
-	if v.err == nil && !slices.ContainsFunc(v.claims.Streams, matchesStream) {
+	if v.err == nil && !protocol.MatchesAnyName(v.claims.Streams, streamName) {
 		return Claims{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the token's streams claim %q does not match %q", v.claims.Streams, streamName))
 	}
 	return Claims{Subject: v.claims.Subject, Expiry: v.claims.Expiry, WithholdingLimit: v.claims.WithholdingLimit}, v.err

@@ -91,6 +91,7 @@ type Issuer struct {
 
 	sightings sightingQueue
 	election  election
+	listings  *listingSchedule
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
@@ -120,12 +121,13 @@ func New(config Config) (*Issuer, error) {
 		claims: claims.NewStore(claims.Config{
 			Parameters: config.Ledger.Genesis().GetParameters(), MaxReceipts: config.MaxTickets, Path: config.ClaimFile, IssuerIndex: config.ShardIndex, Logger: config.Logger,
 		}),
+		listings:  newListingSchedule(),
 		sightings: sightingQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused.",
 		}, []string{"outcome"}),
 	}
-	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}})
+	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}, listNames: newNameLister(nil)})
 	issuer.getRoutes() // The view's cache may have the last route of a stream that its first update removes.
 	return issuer, nil
 }

@@ -19,6 +19,8 @@ import (
 type routeTable struct {
 	*view.Snapshot
 	streamsByName map[string]protocol.StreamID
+	// listNames returns the sorted keys of streamsByName.
+	listNames     func() []string
 	publisherKeys map[identity.PublicKey]bool
 	revocations   revocationState
 }
@@ -37,7 +39,7 @@ func (i *Issuer) getRoutes() *routeTable {
 	i.routesMutex.Lock()
 	defer i.routesMutex.Unlock()
 	previous := i.routes.Load()
-	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, publisherKeys: previous.publisherKeys}
+	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, listNames: previous.listNames, publisherKeys: previous.publisherKeys}
 	routes.revocations = previous.revocations.update(routes.GetOwnSponsor(), i.config.ServiceKey)
 	if changed, removed := routes.DiffRoutes(previous.Snapshot); len(changed)+len(removed) > 0 {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
@@ -48,6 +50,7 @@ func (i *Issuer) getRoutes() *routeTable {
 		for _, route := range changed {
 			routes.streamsByName[route.GetName()] = protocol.StreamID(route.GetStreamId())
 		}
+		routes.listNames = newNameLister(routes.streamsByName)
 		routes.publisherKeys = map[identity.PublicKey]bool{}
 		for _, route := range routes.Routes {
 			if key, err := identity.NewPublicKey(route.GetPublisherKey()); err == nil {

@@ -33,16 +33,23 @@ type grantExchange struct {
 	hasFailed map[string]bool
 }
 
-// requestFromAny returns the first grant. ErrUnknownStream and ErrRevoked end it at once, because they come from the ledger,
-// and so does an overloaded issuer, because the others have the same storm.
 func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (*validGrant, error) {
+	return callAnyIssuer(addresses, func(address string) (*validGrant, error) {
+		next, err := e.callIssuer(ctx, address, e.request)
+		e.hasFailed[address] = err != nil
+		return next, err
+	})
+}
+
+// callAnyIssuer returns the first result. ErrUnknownStream and ErrRevoked end it at once, because they come from the ledger,
+// and so does an overloaded issuer, because the others have the same storm.
+func callAnyIssuer[Result any](addresses []string, call func(address string) (*Result, error)) (*Result, error) {
 	var denials, failures []error
 	for _, address := range addresses {
 		if len(denials) > maxComparedIssuers {
 			break
 		}
-		next, err := e.callIssuer(ctx, address, e.request)
-		switch e.hasFailed[address] = err != nil; {
+		switch next, err := call(address); {
 		case err == nil || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrRevoked) || overload.FindRefusal(err) != nil:
 			return next, err
 		case errors.Is(err, ErrDenied): // This issuer may lack a new token secret.

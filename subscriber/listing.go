@@ -1,0 +1,135 @@
+package subscriber
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
+)
+
+// listing adds the streams of one wildcard to a watchlist. Only a stream's closure removes it, so a lagging issuer does no harm.
+type listing struct {
+	watchlist *Watchlist
+	source    Source
+	errors    *follower
+	// isOutdated asks for the names again, even if they are unchanged.
+	isOutdated atomic.Bool
+	digest     uint64
+}
+
+// startSources adds the named streams before any wildcard can.
+func (w *Watchlist) startSources() {
+	var named []*follower
+	for _, source := range w.request.Sources {
+		if !protocol.IsWildcard(source.StreamName) {
+			named = append(named, w.addFollowers(source, nil, true, source.StreamName)...)
+		}
+	}
+	resumedNames := slices.Collect(maps.Keys(w.request.Cursors))
+	w.startup.Go(func() error { return w.subscribeAll(named) })
+	for _, source := range w.request.Sources {
+		if !protocol.IsWildcard(source.StreamName) {
+			continue
+		}
+		l := &listing{watchlist: w, source: source}
+		l.errors = &follower{watchlist: w, source: source, listing: l}
+		var resumed []*follower
+		for _, name := range resumedNames { // A listing would omit a stream that was closed meanwhile.
+			if protocol.MatchesName(source.StreamName, name) {
+				resumed = append(resumed, w.addFollowers(source, l, true, name)...)
+			}
+		}
+		w.startup.Go(func() error { return w.subscribeAll(resumed) })
+		firstResult := make(chan error, 1)
+		w.startup.Go(func() error { return <-firstResult })
+		w.tasks.Go(func() { l.run(firstResult) })
+	}
+}
+
+// addFollowers returns a follower for each of names that has none.
+func (w *Watchlist) addFollowers(source Source, selector *listing, isFirst bool, names ...string) (added []*follower) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, source.StreamName = range names {
+		if w.followers[source.StreamName] == nil {
+			cursor, _ := w.closed.Peek(source.StreamName)
+			next := &follower{
+				watchlist: w, source: source, listing: selector, cursor: max(cursor, w.request.Cursors[source.StreamName]),
+				isOriginal: isFirst && (w.request.Cursors == nil || w.request.StartAtLatest),
+			}
+			w.followers[source.StreamName], added = next, append(added, next)
+		}
+	}
+	return added
+}
+
+// subscribeAll makes the first attempt of each follower, and returns the first error of a named stream without a cursor.
+func (w *Watchlist) subscribeAll(followers []*follower) error {
+	var attempts errgroup.Group
+	for _, next := range followers {
+		if cursor := next.cursor; w.reserveAttempt() {
+			attempts.Go(func() error {
+				if err := next.subscribe(cursor); next.listing == nil && cursor == 0 {
+					return err
+				}
+				return nil
+			})
+		}
+	}
+	return attempts.Wait()
+}
+
+func (l *listing) run(firstResult chan<- error) {
+	w, isFirst, lastError := l.watchlist, true, ""
+	reportFirst := sync.OnceFunc(func() { close(firstResult) })
+	defer reportFirst()
+	for w.lifetime.Err() == nil {
+		response, err := l.requestNames()
+		delay := retry.AddJitter(maxRetryDelay)
+		if err == nil {
+			delay = max(time.Duration(response.GetPollAfterMs())*time.Millisecond, issuerclient.MinListingDelay)
+			_ = w.subscribeAll(w.addFollowers(l.source, l, isFirst, response.GetNames()...))
+			l.digest, isFirst, lastError = response.GetDigest(), false, ""
+		} else if err = fmt.Errorf("list the streams of %q: %w", l.source.StreamName, err); lastError == "" || isRefusal(err) && err.Error() != lastError {
+			if isFirst && lastError == "" {
+				firstResult <- err
+			}
+			lastError = err.Error()
+			l.errors.failure.Store(&err)
+			l.errors.markReady()
+		}
+		reportFirst()
+		_ = retry.Sleep(w.lifetime, delay)
+	}
+}
+
+// requestNames retries until the watchlist's timeout, except after a refusal.
+func (l *listing) requestNames() (response *apiv1.ListAdmittedStreamsResponse, err error) {
+	w, source := l.watchlist, l.source
+	if l.isOutdated.Swap(false) {
+		l.digest = 0
+	}
+	request := &apiv1.ListAdmittedStreamsRequest{KnownDigest: l.digest}
+	request.Prefix, _ = protocol.CutWildcard(source.StreamName)
+	trust := issuerclient.Trust{ServiceKey: source.ServiceKey, SponsorKey: source.ServiceKey, MinSerial: source.MinSerial}
+	ctx, cancel := context.WithTimeout(w.lifetime, w.request.Timeout)
+	defer cancel()
+	for attempt := 0; ; attempt++ {
+		if request.Token, err = w.request.getToken(ctx); err == nil {
+			response, err = w.client.issuers.ListStreams(ctx, trust, append(source.listFallbackAddresses(), source.IssuerAddress), request)
+		}
+		if err == nil || isRefusal(err) || retry.Sleep(ctx, retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval)) != nil {
+			return response, err
+		}
+	}
+}

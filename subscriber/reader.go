@@ -1,0 +1,151 @@
+package subscriber
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
+)
+
+type (
+	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as at a publisher's restart.
+	Sequence = protocol.Sequence
+	// RelayID identifies a relay on the ledger.
+	RelayID = protocol.RelayID
+)
+
+// Oldest is below every message. A subscription after it gets all that relays retain, and a gap for the rest.
+const Oldest Sequence = 1
+
+// Message is one verified message.
+type Message struct {
+	Sequence Sequence
+	// PublishedAt is the publisher's reading of the network's clock.
+	PublishedAt time.Time
+	// Subject is empty when the message has none.
+	Subject string
+	// Payload belongs to the caller. The payloads of one batch share an allocation.
+	Payload []byte
+	// Relay delivered this copy.
+	Relay RelayID
+}
+
+// reader decrypts batches, and selects the messages that Next returns.
+type reader struct {
+	patterns  []wire.Pattern
+	decrypter wire.Decrypter
+	// messages are the rest of a batch, of which those above after are due.
+	messages    wire.Messages
+	after       Sequence
+	publishedAt time.Time
+	relay       RelayID
+	cursor      Sequence
+	// since is zero once a batch has reached Request.Since. Until then earlyGap holds what is lost after the last skipped batch.
+	since    time.Time
+	earlyGap *GapError
+}
+
+func (r *reader) start(after Sequence) {
+	if r.since.IsZero() {
+		r.cursor = max(after, Oldest)
+	}
+}
+
+func (r *reader) skipsBatch(header wire.Header) bool { return header.GetPublishTime().Before(r.since) }
+
+// openBatch returns a gap that precedes or replaces the batch's messages.
+func (r *reader) openBatch(batch delivery) (err error) {
+	if r.skipsBatch(batch.header) {
+		r.earlyGap = nil
+		return nil
+	}
+	r.since, r.after, r.publishedAt, r.relay = time.Time{}, batch.after, batch.header.GetPublishTime(), batch.relay
+	if r.messages, err = r.decrypter.DecryptBatch(batch.frame, batch.key); err != nil {
+		return newUnreadableGap(batch, err)
+	}
+	return r.takeEarlyGap()
+}
+
+func (r *reader) takeEarlyGap() (err error) {
+	if r.earlyGap != nil {
+		err, r.earlyGap = r.earlyGap, nil
+	}
+	return err
+}
+
+// acceptGap returns the gap to report, or nil while it may precede Request.Since.
+func (r *reader) acceptGap(gap *GapError) error {
+	if earlier := r.earlyGap; earlier != nil || !r.since.IsZero() {
+		earlier = cmp.Or(earlier, gap)
+		r.earlyGap = &GapError{After: min(earlier.After, gap.After), Through: max(earlier.Through, gap.Through), IsUncertain: true, since: r.since, cause: gap.cause}
+		if gap.cause == nil {
+			return nil
+		}
+		r.since = time.Time{} // The unreadable batch is not skipped.
+		return r.takeEarlyGap()
+	}
+	if !gap.IsUncertain { // The range of an uncertain gap can include messages that are still to come.
+		r.cursor = max(r.cursor, gap.Through)
+	}
+	return gap
+}
+
+func (r *reader) takeMessage() (_ Message, exists bool) {
+	for next, exists := r.messages.TakeMessage(); exists; next, exists = r.messages.TakeMessage() {
+		if next.Sequence <= r.after {
+			continue
+		}
+		if r.cursor = next.Sequence; slices.ContainsFunc(r.patterns, func(pattern wire.Pattern) bool { return pattern.Matches(next.Subject) }) {
+			return Message{Sequence: next.Sequence, PublishedAt: r.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: r.relay}, true
+		}
+	}
+	return Message{}, false
+}
+
+// Next returns the next message. After a *GapError or an error of ctx, the subscription remains usable and has skipped
+// nothing else. Any other error is final. While Next waits, GetStatus says why.
+func (s *Subscription) Next(ctx context.Context) (Message, error) {
+	for {
+		if message, exists, err := s.pollMessage(); exists || err != nil {
+			return message, err
+		}
+		select {
+		case <-s.queue.wake:
+		case <-ctx.Done():
+			return Message{}, ctx.Err()
+		}
+	}
+}
+
+// GetCursor returns the AfterSequence with which a later subscription gets exactly what Next has not returned yet. It is 0
+// until Next has reached Request.Since, or has returned the last values; the same Request then applies again. Call it from the
+// goroutine that calls Next.
+func (s *Subscription) GetCursor() Sequence { return s.reader.cursor }
+
+// pollMessage is Next without waiting.
+func (s *Subscription) pollMessage() (_ Message, exists bool, _ error) {
+	for reader := &s.reader; !s.isClosed.Load(); {
+		if message, exists := reader.takeMessage(); exists {
+			return message, true, nil
+		}
+		batch, exists, err := s.takeBatch()
+		if !exists && err == nil {
+			return Message{}, false, nil
+		} else if exists {
+			err = reader.openBatch(batch)
+		}
+		if gap, isGap := errors.AsType[*GapError](err); isGap {
+			err = reader.acceptGap(gap)
+		} else if err != nil {
+			err = cmp.Or(reader.takeEarlyGap(), err) // takeBatch repeats a final error.
+		}
+		if err != nil {
+			return Message{}, false, err
+		}
+	}
+	return Message{}, false, ErrClosed
+}
