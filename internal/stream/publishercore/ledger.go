@@ -54,7 +54,7 @@ func (s *Stream) GetRunUpdate() *apiv1.RunUpdate {
 func (s *Stream) HandleLedgerFailure(now time.Time) {
 	s.run.hasLedgerFailed, s.run.blockedSince, s.run.readAt = true, time.Time{}, time.Time{}
 	for _, feed := range s.feeds {
-		if s.isBlockedWithoutLedger(feed) {
+		if s.isBlockedWithoutLedger(now, feed) {
 			s.continueProvisionally(now, feed.proof.GetRun().Generation)
 		}
 	}

@@ -1,6 +1,7 @@
 package publishercore
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -27,11 +28,13 @@ func (s *Stream) recordRelayRun(now time.Time, feed *feed, state *apiv1.StreamAc
 		return nil
 	}
 	s.recordForeignRun(feed)
+	s.recordSilence(now)
 	r, proof := &s.run, feed.proof
+	// The ledger may have accepted any start that was proposed, and would then stop the other publisher too.
 	switch generation := proof.GetRun().Generation; {
-	case generation >= s.getGeneration() && !proof.IsProvisional, generation > s.getGeneration() && r.registered == 0:
+	case generation >= s.getGeneration() && !proof.IsProvisional, generation > s.getGeneration() && r.proposed == 0:
 		s.stopAsSuperseded(fmt.Sprintf("relay %d follows generation %d, and this publisher has %d", feed.relay, generation, s.getGeneration()))
-	case s.isBlockedWithoutLedger(feed):
+	case s.isBlockedWithoutLedger(now, feed):
 		s.continueProvisionally(now, generation)
 	case r.blockedSince.IsZero() && s.findBlockingGeneration(now) != 0:
 		s.scheduleRead(now.Add(maintenanceInterval))
@@ -40,17 +43,22 @@ func (s *Stream) recordRelayRun(now time.Time, feed *feed, state *apiv1.StreamAc
 }
 
 // isBlockedWithoutLedger reports whether the relay follows a provisional run that has ended or stalled, above this one.
-func (s *Stream) isBlockedWithoutLedger(feed *feed) bool {
+func (s *Stream) isBlockedWithoutLedger(now time.Time, feed *feed) bool {
 	generation := feed.proof.GetRun().Generation
-	return s.run.hasLedgerFailed && s.phase == phaseRunning && (feed.proof.Type == wire.TypeRunEnd || feed.isRunStalled && s.isLaterRunSilent()) &&
+	isSilent := feed.isRunStalled && !s.run.silentSince.IsZero() && now.Sub(s.run.silentSince) >= renumberingDelay
+	return s.run.hasLedgerFailed && s.phase == phaseRunning && (feed.proof.Type == wire.TypeRunEnd || isSilent) &&
 		generation >= s.getGeneration() && generation <= wire.GetMaxGeneration(s.config.GetNetworkTime())
 }
 
-// isLaterRunSilent reports whether most of the relays that follow a later run hear nothing from it. One relay's report is
-// no proof: it may have been paused, or may lie.
-func (s *Stream) isLaterRunSilent() bool {
+// recordSilence dates the time since which most of the relays that follow a later run hear nothing from it. One relay's report
+// is no proof: it may have been paused, may lie, or may only be the first to answer.
+func (s *Stream) recordSilence(now time.Time) {
 	followsLaterRun := func(feed *feed) bool { return feed.proof.GetRun().Generation >= s.getGeneration() }
-	return 2*s.countFeeds(func(feed *feed) bool { return followsLaterRun(feed) && feed.isRunStalled }) > s.countFeeds(followsLaterRun)
+	if 2*s.countFeeds(func(feed *feed) bool { return followsLaterRun(feed) && feed.isRunStalled }) > s.countFeeds(followsLaterRun) {
+		s.run.silentSince = cmp.Or(s.run.silentSince, now)
+	} else {
+		s.run.silentSince = time.Time{}
+	}
 }
 
 func (s *Stream) recordProof(feed *feed, proof wire.HeadProof) error {

@@ -41,6 +41,8 @@ type runState struct {
 	overlappingSince time.Time
 	// blockedSince is zero unless the run has been last in the log, and below a relay's position, since then.
 	blockedSince time.Time
+	// silentSince is zero unless most relays that follow a later run have reported it as stalled since then.
+	silentSince time.Time
 	// A subscriber's cursor causes no renumbering before cursorIgnoredUntil, and has caused cursorCount so far.
 	cursorIgnoredUntil time.Time
 	cursorCount        int

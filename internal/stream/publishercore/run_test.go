@@ -113,11 +113,50 @@ func TestOnlyMostRelaysShowThatAProvisionalStandbyIsSilent(t *testing.T) {
 	w.advanceTime(wire.GetHeartbeatInterval(epochLength) + time.Second)
 	for index := range 3 {
 		require.Less(t, running.getGeneration(), standby.getGeneration(), "after %d reports", index)
-		ack := w.relays[index].newAck()
-		ack.Stalled = true
-		require.NoError(t, running.HandleAck(w.now, getRelayID(index), ack))
+		w.relays[index].isStalled = true
+		w.advanceTime(4 * renumberingDelay)
 	}
 	require.Greater(t, running.getGeneration(), standby.getGeneration())
+}
+
+func TestFirstReportDoesNotShowThatAProvisionalStandbyIsSilent(t *testing.T) {
+	w := newWorld(t)
+	running := w.startPublisher()
+	running.isCutOffFromLedger = true
+	running.HandleLedgerFailure(w.now)
+	standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	standby.isCutOffFromLedger, w.relays[0].isStalled = true, true
+	standby.publishAll("a")
+	w.advanceTime(2 * stepDuration)
+	require.NoError(t, running.HandleAck(w.now, 1, w.relays[0].newAck()))
+	running.publishAll("b")
+	w.advanceTime(4 * renumberingDelay)
+	require.Less(t, running.getGeneration(), standby.getGeneration())
+}
+
+func TestStandbyWithAnUnansweredStartOutlastsTheRunThatNumberedAboveIt(t *testing.T) {
+	w := newWorld(t)
+	running := w.startPublisher()
+	running.isCutOffFromLedger = true
+	standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	w.waitUntil(func() bool { return standby.GetRunUpdate().GetStart() != nil })
+	require.True(t, runlog.StartRun(&w.log, standby.GetRunUpdate().GetStart(), protocol.NewTimestamp(w.now), runlog.DefaultMaxOffline.Milliseconds()))
+	standby.isCutOffFromLedger = true
+	running.HandleLedgerFailure(w.now)
+	standby.publishAll("a")
+	for index := range relayCount {
+		w.relays[index].isStalled = true
+	}
+	w.waitUntil(func() bool { return running.getGeneration() > standby.getGeneration() })
+	for index := range relayCount {
+		w.relays[index].isStalled = false
+	}
+	w.advanceTime(2 * wire.GetHeartbeatInterval(epochLength))
+
+	running.isCutOffFromLedger, standby.isCutOffFromLedger = false, false
+	w.waitUntil(running.IsSuperseded)
+	w.waitUntil(func() bool { return standby.IsSuperseded() || w.getLatest(0).RunID == standby.config.RunID })
+	require.NoError(t, standby.tryPublish("b"))
 }
 
 func TestEndIsUncertainWhileARegistrationAboveARestoreIsUnanswered(t *testing.T) {

@@ -37,7 +37,7 @@ type modelRelay struct {
 	log    relaycore.Log
 	frames []wire.Frame
 
-	isRefusing, hasBackpressure bool
+	isRefusing, isStalled, hasBackpressure bool
 }
 
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) {
@@ -51,7 +51,7 @@ func (r *modelRelay) newAck() *apiv1.StreamAck {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
 	ack := r.log.NewStreamAck(true)
-	ack.Backpressure = r.hasBackpressure
+	ack.Stalled, ack.Backpressure = r.isStalled, r.hasBackpressure
 	return ack
 }
 
