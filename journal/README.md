@@ -14,6 +14,7 @@ is the design on paper that preceded the code.
 | | [assumptions-review](assumptions-review.md) | Faults that a reading against the libraries and hostile input found, and those left |
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |
+| | [routes-in-the-stream](routes-in-the-stream.md) | The publisher signs the route, so that a subscription follows its relays without an issuer |
 | | [tickets-and-slots](tickets-and-slots.md) | Random slots, long-lived tickets, and a subscriber without a goroutine |
 | | [relay-fan-out](relay-fan-out.md) | One epoll loop with `crypto/tls` over memory |
 | | [relay-history-and-gaps](relay-history-and-gaps.md) | A subscription is a cursor into a shared history |

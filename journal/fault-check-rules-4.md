@@ -55,7 +55,7 @@ The other runs used scripts outside the repository, which drive only the command
    no publisher (seed 42003). Both exit with an error, and subscribers get gaps. To reproduce the first half: run a publisher, kill the ledger,
    start a standby with cached routes, and pause one relay for 8 s. One run each with no pause and with 5 s held.
    94eec132 requires most relays' reports. On e3a4bcf4 pauses of 8 and 9 s held; no seeded run followed that fix.
-2. **[A stale first grant binds a closed stream](bugs/stale-grant-binds-closed-stream.md). Open.**
+2. **[A stale first grant binds a closed stream](bugs/fixed/stale-grant-binds-closed-stream.md).** Since fixed.
 3. **A torn `history/layout.v1` stopped a node at every start,** and after a restart of all nodes the whole ledger. deff2b48 fixed it.
 4. **[Keepalives waited in TCP's backoff](bugs/fixed/keepalives-wait-in-tcp-backoff.md).** A partition of 8 s cost 11 to 12 s of pay, and one of 14 s once cost 27 s.
    On e3206ac3 they cost 6 and 12 s, in two runs. The first guess, that open requests kept a connection from being closed, was wrong: nothing closed it.

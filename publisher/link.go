@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
@@ -42,6 +43,9 @@ type link struct {
 	isConnected bool
 	// scheduled is the queue of streams that have frames to write.
 	scheduled []*stream
+	// lastRoutes has the unwritten Route frames of streams that the relay has left. The link stays open until drainedAt.
+	lastRoutes []byte
+	drainedAt  time.Time
 }
 
 func (l *link) addStream(added *stream) (isConnected bool) {
@@ -69,6 +73,29 @@ func (l *link) isUnused() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return len(l.streams) == 0
+}
+
+// sendLastRoute tells the subscribers of a relay that leaves a stream where that continues.
+func (l *link) sendLastRoute(now time.Time, frame wire.Frame) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isConnected {
+		l.lastRoutes, l.drainedAt = append(l.lastRoutes, frame...), now.Add(wire.DrainDelay)
+		l.wakeWriter()
+	}
+}
+
+func (l *link) takeLastRoutes() (frames []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	frames, l.lastRoutes = l.lastRoutes, nil
+	return frames
+}
+
+func (l *link) isDraining() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Now().Before(l.drainedAt)
 }
 
 func (l *link) wakeWriter() {
@@ -110,7 +137,7 @@ func (l *link) applyEvent(target *stream, event func(now time.Time)) {
 
 func (l *link) setConnected(isConnected bool, redialDelay time.Duration) {
 	l.mutex.Lock()
-	l.isConnected, l.scheduled = isConnected, nil
+	l.isConnected, l.scheduled, l.lastRoutes = isConnected, nil, nil
 	streams := slices.Collect(maps.Values(l.streams))
 	l.mutex.Unlock()
 	for _, stream := range streams {

@@ -138,12 +138,13 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 			p.applyRouteLocked(id, route, p.requestTimes[id])
 		}
 	}
-	p.closeUnusedLinksLocked()
 }
 
-func (p *Publisher) closeUnusedLinksLocked() {
+func (p *Publisher) closeUnusedLinks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for key, link := range p.links {
-		if link.isUnused() {
+		if link.isUnused() && !link.isDraining() {
 			link.cancel()
 			delete(p.links, key)
 		}
@@ -166,8 +167,14 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requ
 	if p.streams[id] == nil {
 		p.streams[id] = p.newStreamLocked(id, route, requestedAt)
 	}
+	frame, err := wire.SignRoute(p.config.Key, p.config.Ledger.NetworkID(), p.scopes[id], &apiv1.Route{
+		StreamId: uint32(id), LedgerTimeMs: p.snapshot.Status.GetTimeMs(), RouteVersion: route.GetRouteVersion(), Relays: route.GetRelays(),
+	})
+	if err != nil {
+		p.config.Logger.Warn("subscribers need an issuer to follow the route", "stream", route.GetName(), "error", err)
+	}
 	p.streams[id].setRoute(publishercore.Route{
-		Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS(),
+		Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS(), Frame: frame,
 	}, links)
 }
 
@@ -219,7 +226,6 @@ func (p *Publisher) drainStream(removed *stream, head Sequence, cause error) {
 	err := removed.waitForConfirmation(p.lifetime, head) // A stopped stream answers at once.
 	p.mutex.Lock()
 	p.removalError = cmp.Or(p.removalError, err)
-	p.closeUnusedLinksLocked()
 	p.mutex.Unlock()
 	_ = removed.waitUntil(p.lifetime, func(time.Time) bool { return removed.core.IsEndStored() }) // Close waits for it too.
 	p.mutex.Lock()

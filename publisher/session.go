@@ -72,11 +72,12 @@ func (s *session) run(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// watchLiveness checks all sessions in one wake-up.
+// watchLiveness checks all sessions in one wake-up, and closes the links that no stream uses.
 func (p *Publisher) watchLiveness() {
 	var detector outageDetector
 	for retry.Sleep(p.lifetime, publishercore.LivenessInterval) == nil {
 		needsServicePing := detector.pollOutage(p)
+		p.closeUnusedLinks()
 		p.mutex.RLock()
 		for _, link := range p.links {
 			if current := link.session.Load(); current != nil {
@@ -164,7 +165,7 @@ func (s *session) writeScheduledLocked() error {
 	if len(attachedIDs) > 0 {
 		frames = append(frames, wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: attachedIDs})...)
 	}
-	if s.needsPing.Swap(false) {
+	if frames = append(frames, s.link.takeLastRoutes()...); s.needsPing.Swap(false) {
 		frames = append(frames, wire.EncodeControl(wire.TypePing, new(apiv1.Ping))...)
 	}
 	if s.buffer = frames; len(frames) == 0 {

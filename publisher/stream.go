@@ -146,6 +146,11 @@ func (s *stream) waitForConfirmation(ctx context.Context, head Sequence) (err er
 func (s *stream) setRoute(route publishercore.Route, links map[protocol.RelayID]*link) {
 	s.keepFormerService(route)
 	s.applyEvent(func(now time.Time) {
+		for relay, link := range s.links {
+			if links[relay] == nil {
+				link.sendLastRoute(now, route.Frame)
+			}
+		}
 		s.core.SetRoute(now, route)
 		s.setLinksLocked(now, links)
 	})

@@ -30,7 +30,8 @@ type payloadKey struct {
 
 // grant is an issuer's Grant, which package issuerclient has validated.
 type grant struct {
-	// Grant lacks the payload keys and the relays. The next two fields hold them in a third of the memory.
+	// Grant lacks the payload keys and the relays. The next two fields hold them in a third of the memory. The relays, their
+	// version and the ledger's time may come from a later Route frame.
 	*apiv1.Grant
 	payloadKeys   []payloadKey
 	encodedRelays []byte
@@ -59,9 +60,32 @@ func newGrant(message *apiv1.Grant, now time.Time) *grant {
 			g.payloadKeys = append(g.payloadKeys, payloadKey{payloadkey.ID(granted.GetId()), payloadkey.Key(granted.GetKey())})
 		}
 	}
-	g.encodedRelays, _ = (&apiv1.StreamRoute{Relays: g.Route.Relays}).MarshalVT() // Decoded fields always marshal.
+	g.setRelays(g, g.Route.Relays)
 	g.PayloadKeys, g.Route.Relays = nil, nil
 	return g
+}
+
+// GetRouteVersion implements wire.DatedRoute.
+func (g *grant) GetRouteVersion() uint64 { return g.GetRoute().GetRouteVersion() }
+
+func (g *grant) setRelays(date wire.DatedRoute, relays []*apiv1.RelayEndpoint) {
+	g.LedgerTimeMs, g.Route.RouteVersion = date.GetLedgerTimeMs(), date.GetRouteVersion()
+	g.encodedRelays, _ = (&apiv1.StreamRoute{Relays: relays}).MarshalVT() // Decoded fields always marshal.
+}
+
+// replaceRelays returns a copy of g with the relays of route.
+func (g *grant) replaceRelays(route *apiv1.Route) *grant {
+	next := *g
+	next.Grant = g.CloneVT()
+	next.setRelays(route, route.GetRelays())
+	return &next
+}
+
+// inheritRelays keeps the later relays of previous, unless the key that may have signed them has been replaced.
+func (g *grant) inheritRelays(previous *grant) {
+	if g.keys == previous.keys && wire.IsLaterRoute(previous, g) {
+		g.setRelays(previous, previous.listRelays())
+	}
 }
 
 // convertTime converts network time to the subscription's clock.
@@ -123,7 +147,7 @@ func (g *grant) keepLastTicket(previous *grant) {
 // inheritTicket reports whether it replaced the ticket of g with that of previous, which it does until that one is due for
 // renewal or outdated. Any fault causes an early grant, and an auditor would show the relay no new ticket after it.
 func (g *grant) inheritTicket(previous *grant) bool {
-	hasSamePlacement := g.GetTicket().GetSlot() == previous.GetTicket().GetSlot() && g.GetTicket().GetBestEffort() == previous.GetTicket().GetBestEffort()
+	hasSamePlacement := g.keys.scope == previous.keys.scope && g.GetTicket().GetSlot() == previous.GetTicket().GetSlot() && g.GetTicket().GetBestEffort() == previous.GetTicket().GetBestEffort()
 	if g.GetTimeMs() >= previous.GetRenewAtMs() || !hasSamePlacement || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
 		return false
 	}
@@ -152,6 +176,7 @@ func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.R
 		MayReport:          g.GetReportRight() != nil && !request.DisableReceipts,
 		HasNewKeys:         previous != nil && !g.hasSameKeys(previous),
 		HasNewPublisherKey: previous != nil && g.keys.publisher != previous.keys.publisher,
+		HasNewStream:       previous != nil && g.keys.scope != previous.keys.scope,
 	}
 	if last := g.GetRoute().GetLastRun(); last != nil {
 		route.LastRun = &subscribercore.LastRun{

@@ -144,6 +144,8 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	if previous != nil {
 		if next.inheritPayloadKeys(previous); closure != nil {
 			next.MinReceiptMillionths = previous.GetMinReceiptMillionths()
+		} else {
+			next.inheritRelays(previous)
 		}
 		if next.GetKeepsPreviousTickets() {
 			next.keepLastTicket(previous)
@@ -169,16 +171,8 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 			link.hasReplacedKey = true
 		}
 	}
-	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
-		s.stats.PrimaryRelay = route.Relays[0]
-	} else {
-		s.linkErr = errors.New("no relay is assigned to the stream")
-		s.refreshGrantLocked(true)
-	}
 	if closure == nil || route.LastRun != nil || route.HasNewKeys || !next.hasSameRelays(previous) { // Any other route would restart the drain.
-		s.replacedGrant = previous
-		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
-		s.replacedGrant = nil
+		s.setRouteLocked(route, previous)
 	}
 	if route.LastRun != nil && !route.LastRun.HasEnd {
 		s.refreshGrantLocked(true) // A running publisher records its end when it learns of the closure.
@@ -186,6 +180,41 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	if closure != nil {
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
 	}
+}
+
+func (s *Subscription) setRouteLocked(route *subscribercore.Route, previous *grant) {
+	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
+		s.stats.PrimaryRelay = route.Relays[0]
+	} else {
+		s.linkErr = errors.New("no relay is assigned to the stream")
+		s.refreshGrantLocked(true)
+	}
+	s.replacedGrant = previous
+	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
+	s.replacedGrant = nil
+}
+
+// handleRoute follows the publisher's Route frame. It keeps a primary that remains until the next grant, because every subscriber
+// gets the frame at once. A frame that does not verify is no fault: the grant may lack its key.
+func (s *Subscription) handleRoute(frame wire.Frame) {
+	signed, err := frame.DecodeRoute()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.grant
+	if err != nil || s.endErr != nil || !wire.IsNextRoute(signed, previous, s.getTime().Add(previous.clockOffset)) || !s.client.getVerifier(previous).IsRouteSigned(frame) {
+		return
+	}
+	if s.grant = previous.replaceRelays(signed); s.grant.hasSameRelays(previous) {
+		return
+	}
+	s.updateLastTicketsLocked(previous, s.grant)
+	route := s.grant.newCoreRoute(previous, s.request)
+	if index := slices.Index(route.Relays, s.stats.PrimaryRelay); index > 0 {
+		route.Relays = slices.Insert(slices.Delete(route.Relays, index, index+1), 0, s.stats.PrimaryRelay)
+	} else if index < 0 {
+		s.refreshGrantLocked(false) // The counter learns of the new primary, and a grant corrects a route that a stolen key has signed.
+	}
+	s.setRouteLocked(route, previous)
 }
 
 func (s *Subscription) showDueLongTicket() {

@@ -82,6 +82,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, IsRedundant: isRedundant,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
+		HandleRoute: s.handleRoute,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
 				s.client.dials.recordHandshake(dialedAddress, handshakeStartedAt)
@@ -157,9 +158,12 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 		s.showTicketLocked(s.grant.GetLongTicket())
 	}
 	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
-	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.listRelays()) == 1)
-	status := s.core.GetStatus()
+	isLastResort, status := source.relay != s.stats.PrimaryRelay || len(s.grant.listRelays()) == 1, s.core.GetStatus()
 	isRouteStale := isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED &&
 		(status != subscribercore.StatusLive || source.relay == s.stats.PrimaryRelay)
-	s.refreshGrantLocked(isBackupInvalid || isRouteStale || status == subscribercore.StatusUnreachable)
+	isInvalid := fault != subscribercore.FaultDisconnected
+	isUrgent := isRouteStale || isLastResort && (isInvalid || status == subscribercore.StatusUnreachable)
+	if isUrgent || isInvalid || isRefusal && refusal.Code != apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN { // A mere failover needs no issuer.
+		s.refreshGrantLocked(isUrgent)
+	}
 }

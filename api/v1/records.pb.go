@@ -1560,7 +1560,9 @@ type StreamRoute struct {
 	// Rules 4. The last 8 replaced publisher keys, oldest first. publisher_key verifies only the generations above theirs.
 	FormerPublishers []*FormerPublisher `protobuf:"bytes,60,rep,name=former_publishers,json=formerPublishers,proto3" json:"former_publishers,omitempty"`
 	// Rules 4, only in the last route of a closed stream: its last run. A stream without any has an empty end.
-	LastRun       *Run `protobuf:"bytes,61,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	LastRun *Run `protobuf:"bytes,61,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	// Rules 4, only in the last route of a closed stream: the ledger's time at the closure, which is that of the last seal.
+	ClosedAtMs    int64 `protobuf:"varint,62,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1735,13 @@ func (x *StreamRoute) GetLastRun() *Run {
 		return x.LastRun
 	}
 	return nil
+}
+
+func (x *StreamRoute) GetClosedAtMs() int64 {
+	if x != nil {
+		return x.ClosedAtMs
+	}
+	return 0
 }
 
 // KeyChange holds the ledger's time and last sealed round when a key was replaced.
@@ -2749,7 +2758,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14deliveries_per_epoch\x18\x06 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
 	" unconfirmed_deliveries_per_epoch\x18\a \x01(\x04R\x1dunconfirmedDeliveriesPerEpoch\x12\x1b\n" +
 	"\trunway_ms\x18\b \x01(\x03R\brunwayMs\x12&\n" +
-	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xf8\x06\n" +
+	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\x9a\a\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2776,7 +2785,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"key_change\x18\x11 \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\x124\n" +
 	"\x16earlier_publisher_keys\x18\x12 \x03(\fR\x14earlierPublisherKeys\x12K\n" +
 	"\x11former_publishers\x18< \x03(\v2\x1e.streamjury.v1.FormerPublisherR\x10formerPublishers\x12-\n" +
-	"\blast_run\x18= \x01(\v2\x12.streamjury.v1.RunR\alastRun\":\n" +
+	"\blast_run\x18= \x01(\v2\x12.streamjury.v1.RunR\alastRun\x12 \n" +
+	"\fclosed_at_ms\x18> \x01(\x03R\n" +
+	"closedAtMs\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"w\n" +

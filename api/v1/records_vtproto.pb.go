@@ -442,6 +442,7 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
 	r.KeyChange = m.KeyChange.CloneVT()
 	r.LastRun = m.LastRun.CloneVT()
+	r.ClosedAtMs = m.ClosedAtMs
 	if rhs := m.PublisherKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1457,6 +1458,9 @@ func (this *StreamRoute) EqualVT(that *StreamRoute) bool {
 		}
 	}
 	if !this.LastRun.EqualVT(that.LastRun) {
+		return false
+	}
+	if this.ClosedAtMs != that.ClosedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3090,6 +3094,13 @@ func (m *StreamRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClosedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LastRun != nil {
 		size, err := m.LastRun.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4577,6 +4588,9 @@ func (m *StreamRoute) SizeVT() (n int) {
 	if m.LastRun != nil {
 		l = m.LastRun.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClosedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8986,6 +9000,25 @@ func (m *StreamRoute) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAtMs", wireType)
+			}
+			m.ClosedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClosedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -744,6 +744,82 @@ func (x *Status) GetStalled() bool {
 	return false
 }
 
+// Route names a stream's relays, so that a subscriber needs no issuer to follow them. The frame's body is the publisher's
+// signature (64 bytes) and then this message.
+//
+// The publisher sends it when a relay has accepted the stream, and at each change, also to the relays that leave. Once its own
+// view agrees, or it has left, a relay sends it to each subscriber; and to a later one behind the first SubscribeAck, unless that
+// shows a limited ticket. There is no answer.
+type Route struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// The ledger's time in the publisher's view. It orders two routes, also a Grant's, and route_version breaks a tie.
+	LedgerTimeMs int64  `protobuf:"varint,2,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
+	RouteVersion uint64 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	// One endpoint for each position.
+	Relays        []*RelayEndpoint `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Route) Reset() {
+	*x = Route{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Route) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Route) ProtoMessage() {}
+
+func (x *Route) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Route) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Route) GetLedgerTimeMs() int64 {
+	if x != nil {
+		return x.LedgerTimeMs
+	}
+	return 0
+}
+
+func (x *Route) GetRouteVersion() uint64 {
+	if x != nil {
+		return x.RouteVersion
+	}
+	return 0
+}
+
+func (x *Route) GetRelays() []*RelayEndpoint {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 // Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
 //
 // Apart from Repair, a subscriber or peer may send a burst of 128 frames, and then 2 a second and 1 for each batch of
@@ -759,7 +835,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +847,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +860,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -813,7 +889,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +901,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +914,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pong) GetNonce() uint64 {
@@ -875,7 +951,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +963,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +976,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Close) GetCode() CloseCode {
@@ -941,7 +1017,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[13]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1029,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[13]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1042,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attach) GetStreamIds() []uint32 {
@@ -989,7 +1065,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[14]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1077,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[14]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1090,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ack) GetStreams() []*StreamAck {
@@ -1058,7 +1134,7 @@ type StreamAck struct {
 
 func (x *StreamAck) Reset() {
 	*x = StreamAck{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[15]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1146,7 @@ func (x *StreamAck) String() string {
 func (*StreamAck) ProtoMessage() {}
 
 func (x *StreamAck) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[15]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1159,7 @@ func (x *StreamAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamAck.ProtoReflect.Descriptor instead.
 func (*StreamAck) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamAck) GetStreamId() uint32 {
@@ -1160,7 +1236,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[16]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1248,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[16]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1261,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetch) GetStreamId() uint32 {
@@ -1230,7 +1306,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[17]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1318,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[17]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1331,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Probe) GetStreamId() uint32 {
@@ -1283,7 +1359,7 @@ var File_streamjury_v1_stream_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/stream.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"%\n" +
+	"\x1astreamjury/v1/stream.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"%\n" +
 	"\tChallenge\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\fR\abinding\"\xa0\x01\n" +
 	"\tSubscribe\x12-\n" +
@@ -1322,7 +1398,12 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12%\n" +
 	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"(\n" +
 	"\x06Status\x12\x18\n" +
-	"\astalled\x18\x01 \x01(\bR\astalledJ\x04\b\x02\x10\x03\"M\n" +
+	"\astalled\x18\x01 \x01(\bR\astalledJ\x04\b\x02\x10\x03\"\xa5\x01\n" +
+	"\x05Route\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12$\n" +
+	"\x0eledger_time_ms\x18\x02 \x01(\x03R\fledgerTimeMs\x12#\n" +
+	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x124\n" +
+	"\x06relays\x18\x04 \x03(\v2\x1c.streamjury.v1.RelayEndpointR\x06relays\"M\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\tredundant\x18\x02 \x01(\bH\x00R\tredundant\x88\x01\x01B\f\n" +
@@ -1396,43 +1477,46 @@ func file_streamjury_v1_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_streamjury_v1_stream_proto_goTypes = []any{
-	(Start)(0),           // 0: streamjury.v1.Start
-	(CloseCode)(0),       // 1: streamjury.v1.CloseCode
-	(*Challenge)(nil),    // 2: streamjury.v1.Challenge
-	(*Subscribe)(nil),    // 3: streamjury.v1.Subscribe
-	(*SetMode)(nil),      // 4: streamjury.v1.SetMode
-	(*SubscribeAck)(nil), // 5: streamjury.v1.SubscribeAck
-	(*Renew)(nil),        // 6: streamjury.v1.Renew
-	(*Repair)(nil),       // 7: streamjury.v1.Repair
-	(*RepairData)(nil),   // 8: streamjury.v1.RepairData
-	(*RepairEnd)(nil),    // 9: streamjury.v1.RepairEnd
-	(*Gap)(nil),          // 10: streamjury.v1.Gap
-	(*Status)(nil),       // 11: streamjury.v1.Status
-	(*Ping)(nil),         // 12: streamjury.v1.Ping
-	(*Pong)(nil),         // 13: streamjury.v1.Pong
-	(*Close)(nil),        // 14: streamjury.v1.Close
-	(*Attach)(nil),       // 15: streamjury.v1.Attach
-	(*Ack)(nil),          // 16: streamjury.v1.Ack
-	(*StreamAck)(nil),    // 17: streamjury.v1.StreamAck
-	(*Fetch)(nil),        // 18: streamjury.v1.Fetch
-	(*Probe)(nil),        // 19: streamjury.v1.Probe
-	(*Ticket)(nil),       // 20: streamjury.v1.Ticket
+	(Start)(0),            // 0: streamjury.v1.Start
+	(CloseCode)(0),        // 1: streamjury.v1.CloseCode
+	(*Challenge)(nil),     // 2: streamjury.v1.Challenge
+	(*Subscribe)(nil),     // 3: streamjury.v1.Subscribe
+	(*SetMode)(nil),       // 4: streamjury.v1.SetMode
+	(*SubscribeAck)(nil),  // 5: streamjury.v1.SubscribeAck
+	(*Renew)(nil),         // 6: streamjury.v1.Renew
+	(*Repair)(nil),        // 7: streamjury.v1.Repair
+	(*RepairData)(nil),    // 8: streamjury.v1.RepairData
+	(*RepairEnd)(nil),     // 9: streamjury.v1.RepairEnd
+	(*Gap)(nil),           // 10: streamjury.v1.Gap
+	(*Status)(nil),        // 11: streamjury.v1.Status
+	(*Route)(nil),         // 12: streamjury.v1.Route
+	(*Ping)(nil),          // 13: streamjury.v1.Ping
+	(*Pong)(nil),          // 14: streamjury.v1.Pong
+	(*Close)(nil),         // 15: streamjury.v1.Close
+	(*Attach)(nil),        // 16: streamjury.v1.Attach
+	(*Ack)(nil),           // 17: streamjury.v1.Ack
+	(*StreamAck)(nil),     // 18: streamjury.v1.StreamAck
+	(*Fetch)(nil),         // 19: streamjury.v1.Fetch
+	(*Probe)(nil),         // 20: streamjury.v1.Probe
+	(*Ticket)(nil),        // 21: streamjury.v1.Ticket
+	(*RelayEndpoint)(nil), // 22: streamjury.v1.RelayEndpoint
 }
 var file_streamjury_v1_stream_proto_depIdxs = []int32{
-	20, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
+	21, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
 	4,  // 1: streamjury.v1.Subscribe.mode:type_name -> streamjury.v1.SetMode
 	0,  // 2: streamjury.v1.SetMode.start:type_name -> streamjury.v1.Start
-	20, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
-	1,  // 4: streamjury.v1.Close.code:type_name -> streamjury.v1.CloseCode
-	17, // 5: streamjury.v1.Ack.streams:type_name -> streamjury.v1.StreamAck
-	1,  // 6: streamjury.v1.StreamAck.refusal:type_name -> streamjury.v1.CloseCode
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	21, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
+	22, // 4: streamjury.v1.Route.relays:type_name -> streamjury.v1.RelayEndpoint
+	1,  // 5: streamjury.v1.Close.code:type_name -> streamjury.v1.CloseCode
+	18, // 6: streamjury.v1.Ack.streams:type_name -> streamjury.v1.StreamAck
+	1,  // 7: streamjury.v1.StreamAck.refusal:type_name -> streamjury.v1.CloseCode
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_stream_proto_init() }
@@ -1440,15 +1524,16 @@ func file_streamjury_v1_stream_proto_init() {
 	if File_streamjury_v1_stream_proto != nil {
 		return
 	}
+	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_ticket_proto_init()
-	file_streamjury_v1_stream_proto_msgTypes[10].OneofWrappers = []any{}
+	file_streamjury_v1_stream_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_stream_proto_rawDesc), len(file_streamjury_v1_stream_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

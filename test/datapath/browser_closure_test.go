@@ -116,3 +116,14 @@ func TestBrowserEndsWithoutAGapIfOnlyTheIssuerKnowsOfTheClosure(t *testing.T) {
 	p.ledger.Submit(p.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(p.stream)}))
 	p.requireStreamEnd()
 }
+
+func TestBrowserContinuesOnTheOpenStreamAfterOneThatHadClosed(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	closedPayloads := p.recreateStreamUnseen()
+	p.startReading(browserOptions{"afterSequence": "1"})
+	p.requirePayloads(closedPayloads)
+	payloads := p.publishBatches(2)
+	p.reconnectIssuers()
+	require.Equal(t, "gap", p.takeDeliveries(1)[0].Kind)
+	p.requirePayloads(payloads)
+}

@@ -225,3 +225,18 @@ func TestBrowserGetsADepartedRelaysBacklogAfterAServiceKeyChange(t *testing.T) {
 		p.requirePayloads(payloads)
 	})
 }
+
+func TestBrowserFollowsRouteChangesWithoutAnIssuer(t *testing.T) {
+	for name, change := range issuerlessChanges {
+		t.Run(name, func(t *testing.T) {
+			p := openBrowserPage(startNetwork(t, longEpochOptions))
+			primary := p.startReading(nil)
+			p.stopIssuers()
+			p.forgeRoutes()
+			p.exchangeBatches(2)
+			require.EqualValues(t, primary.id, p.getStatistic("primaryRelayId"))
+			change(p.testNetwork, primary.id, func() { p.exchangeBatches(2) })
+			require.Equal(t, 1, p.getStatistic("grantCount"))
+		})
+	}
+}

@@ -16,8 +16,6 @@ import (
 	"github.com/streamjury/streamjury/publisher"
 )
 
-var longEpochOptions = networkOptions{epochLength: 10 * time.Minute}
-
 func TestBrowserGetsEveryMessageAndKeepsMisbehavingPrimary(t *testing.T) {
 	misbehaviors := listMisbehaviors()
 	misbehaviors["drops 10 percent"] = newRandomDropper(0.1)

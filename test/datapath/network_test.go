@@ -48,6 +48,8 @@ type networkOptions struct {
 	relayLimits                           relay.Limits
 }
 
+var longEpochOptions = networkOptions{epochLength: 10 * time.Minute}
+
 type testIssuer struct {
 	address, browserURL, dataDirectory string
 	stop                               func()
@@ -105,14 +107,18 @@ func newIdleNetwork(t testing.TB, options networkOptions) *testNetwork {
 	n.sponsor = ledger.AddSponsor("sponsor", "127.0.0.1:1")
 	n.startIssuers(1)
 	n.publisherConfig = publisher.Config{Ledger: ledger.Client, Key: identity.GenerateKey(), StateDirectory: t.TempDir(), StreamNames: []string{streamName}, Logger: n.logger}
-	n.stream = ledger.AddStream(n.sponsor, &apiv1.StreamSettings{
-		Name: streamName, PublisherKey: n.publisherConfig.Key.Public().Bytes(), RelayCount: uint32(options.relayCount), PayPerEpoch: 100, DeadlineMs: options.deadline.Milliseconds(),
+	n.addStream()
+	return n
+}
+
+func (n *testNetwork) addStream() {
+	n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{
+		Name: streamName, PublisherKey: n.publisherConfig.Key.Public().Bytes(), RelayCount: uint32(n.relayCount), PayPerEpoch: 100, DeadlineMs: n.deadline.Milliseconds(),
 	})
-	ledger.WaitUntil("every position is filled", func() bool {
+	n.ledger.WaitUntil("every position is filled", func() bool {
 		return !slices.ContainsFunc(n.getRoute().GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == 0 })
 	})
 	n.setRoutes(n.getRoute())
-	return n
 }
 
 func (n *testNetwork) getRoute() *apiv1.StreamRoute {

@@ -53,10 +53,9 @@ func (n *testNetwork) subscribeAtPrimary(primary protocol.RelayID, after protoco
 	}
 }
 
-func TestStreamFlowsWhileOnlyThePublisherMissesRouteChanges(t *testing.T) {
-	n := startNetwork(t, networkOptions{})
+// restartPublisherBehindCut returns the functions that start and end its partition from the ledger.
+func (n *testNetwork) restartPublisherBehindCut() (cutFromLedger, healCut func()) {
 	beforeCut, cutFromLedger := context.WithCancel(n.ctx)
-	defer cutFromLedger()
 	var isHealed atomic.Bool
 	n.publisherConfig.Ledger = n.ledger.NewClientWith(client.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -67,6 +66,12 @@ func TestStreamFlowsWhileOnlyThePublisherMissesRouteChanges(t *testing.T) {
 		return socket, err
 	}})
 	n.restartPublisher()
+	return cutFromLedger, func() { isHealed.Store(true) }
+}
+
+func TestStreamFlowsWhileOnlyThePublisherMissesRouteChanges(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	cutFromLedger, healCut := n.restartPublisherBehindCut()
 	subscription, _ := n.subscribe()
 	cutFromLedger()
 
@@ -94,7 +99,7 @@ func TestStreamFlowsWhileOnlyThePublisherMissesRouteChanges(t *testing.T) {
 		return errors.Is(n.publisher.Flush(ctx), publisher.ErrUnconfirmed)
 	})
 
-	isHealed.Store(true)
+	healCut()
 	n.requireMessages(subscription, append(payloads, n.publishBatches(1)...))
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
@@ -43,8 +44,15 @@ func TestWireMatchesVersion3Vectors(t *testing.T) {
 	frames["after_restart"] = run.StartNextRun(false).SignPayloads(publishTime, "next")
 	frames["after_crash"] = run.StartNextRun(true).SignPayloads(publishTime, "next")
 
+	route, err := wire.SignRoute(stream.Key, stream.Network, stream.Scope, &apiv1.Route{
+		StreamId: uint32(stream.ID), LedgerTimeMs: publishTime.UnixMilli(), RouteVersion: 6, Relays: []*apiv1.RelayEndpoint{{}, {RelayId: 7, Address: "relay.example:7400"}},
+	})
+	require.NoError(t, err)
+	require.True(t, stream.NewVerifier().IsRouteSigned(route))
+
 	actual, err := json.MarshalIndent(object{
-		"protocol": wire.ProtocolName, "network_id": hex.EncodeToString(stream.Network[:]), "sponsor_id": sponsorID,
+		"route_frame": hex.EncodeToString(route),
+		"protocol":    wire.ProtocolName, "network_id": hex.EncodeToString(stream.Network[:]), "sponsor_id": sponsorID,
 		"stream_id": stream.ID, "stream_name": streamName, "scope": hex.EncodeToString(stream.Scope[:]),
 		"publisher_seed": hex.EncodeToString(publisherSeed[:]), "publisher_key": stream.Key.Public(), "service_seed": hex.EncodeToString(serviceSeed[:]),
 		"key_id": fmt.Sprint(uint64(stream.KeyID)), "payload_key": hex.EncodeToString(stream.PayloadKey[:]),

@@ -17,6 +17,7 @@ inputs:
       - streamjury.v1.Subscribe
       - streamjury.v1.SubscribeAck
       - streamjury.v1.Status
+      - streamjury.v1.Route
       - streamjury.v1.Ping
       - streamjury.v1.Pong
       - streamjury.v1.Close

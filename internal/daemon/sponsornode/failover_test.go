@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -24,7 +23,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // cutOffIssuer restarts an issuer with the present routes in its cache, and without a connection to the ledger.
@@ -62,15 +60,11 @@ func TestSessionWithOnlyStaleGrantsFollowsItsNameToTheOpenStream(t *testing.T) {
 	require.True(t, n.requireGrant(session, token).GetStale())
 
 	n.startIssuer(0, t.TempDir())
-	var violation error
-	n.WaitUntil("the session learns of the closure", func() bool {
+	n.WaitUntil("the session has the open stream", func() bool {
 		grant, err := session.RequestGrant(n.NewContext(), token)
-		if errors.Is(err, issuerclient.ErrUnknownStream) {
-			violation = fmt.Errorf("the session ends while its name is open: %w", err)
-		}
-		return violation != nil || grant.GetRoute().GetStreamId() == uint32(reopened)
+		require.NotErrorIs(t, err, issuerclient.ErrUnknownStream)
+		return grant.GetRoute().GetStreamId() == uint32(reopened)
 	})
-	expectedfailure.Require(t, "stale-grant-binds-closed-stream", violation, "ends while its name is open")
 }
 
 func TestSessionFollowsTheCurrentIssuerBesideAStaleOne(t *testing.T) {

@@ -208,7 +208,7 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 func (s *State) GetLastRoute(id protocol.StreamID) *apiv1.StreamRoute {
 	if found := lookUp(s.streams, id); found != nil && len(found.LastRelayIds) > 0 {
 		route := s.newRoute(found, found.LastRelayIds)
-		route.LastRun = s.getLastRun(found)
+		route.LastRun, route.ClosedAtMs = s.getLastRun(found), found.ClosedAtMs
 		return route
 	}
 	return nil

@@ -67,6 +67,8 @@ const (
 	TypeRepairData
 	TypeRepairEnd
 	TypeGap
+	// TypeRoute has the publisher's signature before its message.
+	TypeRoute
 
 	typeLimit
 )

@@ -134,7 +134,7 @@ func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv
 	}
 	last := record.GetLastRoute().CloneVT()
 	if route.FormerPublishers, route.LastRun = last.GetFormerPublishers(), last.GetLastRun(); last != nil {
-		route.Relays = last.GetRelays()
+		route.Relays, route.ClosedAtMs = last.GetRelays(), last.GetClosedAtMs()
 		route.RouteVersion += uint64(protocol.CountLaterChanges(route, record))
 		return route, true
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,20 @@ type Session struct {
 	state             atomic.Pointer[sessionState]
 	// closure is the refusal with the best last grant since state, or nil.
 	closure atomic.Pointer[ClosedStreamError]
+	join    atomic.Pointer[joinTime]
+}
+
+// joinTime describes a session's first grant.
+type joinTime struct {
+	timeMs, ledgerTimeMs int64
+	isStale              bool
+}
+
+// followsClosure reports whether the stream of lastRoute had closed before the join, unknown to the issuer. The ledger dates a
+// closure by its last seal, so one in the round that a current issuer had is taken to follow the join.
+func (j *joinTime) followsClosure(lastRoute *apiv1.StreamRoute) bool {
+	closedAtMs := lastRoute.GetClosedAtMs()
+	return j != nil && closedAtMs != 0 && closedAtMs <= j.timeMs && (j.isStale || j.ledgerTimeMs < closedAtMs)
 }
 
 // sessionState is what the latest grant established.
@@ -99,12 +114,22 @@ func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
 // RequestGrant tries each known issuer once, and returns a grant whose network ID, keys and ticket are well formed, and
 // whose route is no older than the last. An error that matches ErrDenied or ErrUnknownStream is final for this token, and
 // so is ErrUntrusted before the first grant. After any other the caller may retry; GetRetryDelay says when.
+//
+// A grant is for another stream than the last only if that one had closed before the session's first grant.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
-	grant, err := s.exchangeGrant(ctx, token, nil)
-	if errors.Is(err, ErrUnknownStream) && !hasLastRoute(err) && s.state.Load().ticket != nil {
-		grant, err = s.exchangeGrant(ctx, token, s.state.Load().decodeRoute())
+	state := s.state.Load()
+	grant, err := s.exchangeGrant(ctx, token, state, nil)
+	if errors.Is(err, ErrUnknownStream) && !hasLastRoute(err) && state.ticket != nil {
+		grant, err = s.exchangeGrant(ctx, token, state, state.decodeRoute())
 	}
 	if closure, hasGrant := errors.AsType[*ClosedStreamError](err); hasGrant {
+		if s.join.Load().followsClosure(closure.Grant.GetRoute()) {
+			rejoining := *state
+			rejoining.ticket = nil
+			if grant, err := s.exchangeGrant(ctx, token, &rejoining, nil); !errors.Is(err, ErrUnknownStream) {
+				return grant, err
+			}
+		}
 		if !closure.supersedes(s.closure.Load()) {
 			return nil, closure.cause
 		}
@@ -113,8 +138,7 @@ func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant,
 	return grant, err
 }
 
-func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute *apiv1.StreamRoute) (*apiv1.Grant, error) {
-	state := s.state.Load()
+func (s *Session) exchangeGrant(ctx context.Context, token string, state *sessionState, previousRoute *apiv1.StreamRoute) (*apiv1.Grant, error) {
 	ctx = withRenewalPass(ctx, state.renewalPass)
 	exchange := grantExchange{pool: s.pool, held: state, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
@@ -122,6 +146,8 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute
 	}}
 	if state.ticket != nil {
 		exchange.request.ReleaseSignature = ticket.SignRelease(s.subscriberKey, state.stream.Network, state.ticket)
+	} else if state.stream.ID != 0 { // No issuer that has missed the closure answers.
+		exchange.request.KnownStreamId, exchange.request.KnownRouteVersion = uint32(state.stream.ID), math.MaxUint64
 	}
 	addresses := s.pool.rankAddresses(slices.Concat([]string{s.firstAddress}, state.addresses, s.fallbackAddresses))
 	next, err := exchange.requestFromAny(ctx, addresses)
@@ -139,6 +165,7 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute
 	}
 	s.state.Store(new(next.sessionState))
 	s.closure.Store(nil)
+	s.join.CompareAndSwap(nil, &joinTime{timeMs: next.grant.GetTimeMs(), ledgerTimeMs: next.ledgerTimeMs, isStale: next.grant.GetStale()})
 	return next.grant, nil
 }
 

@@ -63,8 +63,8 @@ type feed struct {
 	// redialDelay moves the start of the next period back.
 	redialDelay time.Duration
 
-	followsRun, hasRunEnd, hasBackpressure   bool
-	needsAttach, needsStatement, isScheduled bool
+	followsRun, hasRunEnd, hasBackpressure               bool
+	needsAttach, needsRoute, needsStatement, isScheduled bool
 }
 
 func (f *feed) isAttached() bool { return f.state == feedAttached }
@@ -94,6 +94,10 @@ func (s *Stream) SetRoute(now time.Time, route Route) {
 		feeds[index] = cmp.Or(s.findFeed(relay), &feed{relay: relay})
 	}
 	s.route, s.feeds, s.keyID = route, feeds, 0
+	for _, feed := range feeds {
+		feed.needsRoute = route.Frame != nil
+		s.scheduleFeed(feed)
+	}
 	s.reviewFeeds(now)
 }
 
@@ -162,7 +166,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
 		feed.state, feed.sent, feed.resent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, 0, true
-		feed.backfilledFrom = feed.sent + 1
+		feed.backfilledFrom, feed.needsRoute = feed.sent+1, s.route.Frame != nil
 		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
 	}
 	if feed.followsRun {
@@ -236,7 +240,7 @@ func (s *Stream) hasOutput(feed *feed) bool {
 		return true
 	case !feed.isAttached() || s.phase == phaseStarting:
 		return false
-	case len(s.listGapBatches(feed)) > 0, len(s.listBackfill(feed)) > 0:
+	case feed.needsRoute, len(s.listGapBatches(feed)) > 0, len(s.listBackfill(feed)) > 0:
 		return true
 	case feed.sent < s.history.head:
 		return s.hasWindow(feed) || s.needsPing(feed)
@@ -276,6 +280,9 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	}
 	if feed.followsRun && !feed.isAwaitingAck() {
 		feed.retryAt = now.Add(ProgressTimeout)
+	}
+	if feed.needsRoute {
+		buffer, feed.needsRoute = append(buffer, s.route.Frame...), false
 	}
 	limit := len(buffer) + wire.MaxBatchSize
 	for _, batch := range s.listGapBatches(feed) {

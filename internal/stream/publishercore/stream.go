@@ -71,6 +71,8 @@ type Route struct {
 	Secret payloadkey.Secret
 	// DeclaredRate is in messages per second; 0 when the stream declares none.
 	DeclaredRate uint32
+	// Frame, unless nil, is the signed Route that the relays pass on to subscribers.
+	Frame wire.Frame
 }
 
 // Actions is what the driver must do after an event.

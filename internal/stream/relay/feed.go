@@ -33,7 +33,9 @@ type feed struct {
 	minPublishTime protocol.Timestamp
 	// frameCount is the log's count of frames when the client last learned of the latest one.
 	frameCount uint64
-	isLive     bool
+	// signedRoute is the last one that the client was sent.
+	signedRoute *signedRoute
+	isLive      bool
 	// isStalled is the status that the client was last told.
 	isStalled bool
 	isPeer    bool
@@ -68,6 +70,7 @@ type streamView struct {
 	head, floor                       protocol.Sequence
 	emptyFrame                        wire.Frame
 	frameCount                        uint64
+	signedRoute                       *signedRoute
 	hasPublisher, isStalled, isClosed bool
 }
 
@@ -76,7 +79,7 @@ func (st *stream) readView(after, until protocol.Sequence) (view streamView) {
 	defer st.mutex.Unlock()
 	view.chunk, view.head, view.floor = st.log.ReadChunk(after, until), st.log.GetHead(), st.log.GetFloor()
 	view.emptyFrame, view.frameCount = st.log.GetEmptyFrame()
-	view.hasPublisher, view.isStalled, view.isClosed = st.hasPublisher, st.isStalled, st.isClosed
+	view.signedRoute, view.hasPublisher, view.isStalled, view.isClosed = st.signedRoute, st.hasPublisher, st.isStalled, st.isClosed
 	return view
 }
 
@@ -158,6 +161,9 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 			"reader is at sequence %d, and the relay retains only messages above %d", f.cursor, view.floor))
 	case f.socket.IsBlocked():
 		return 0, false
+	case f.signedRoute != view.signedRoute && view.signedRoute != nil && !f.isPeer:
+		f.signedRoute = view.signedRoute
+		f.sendFrames(f.signedRoute.frame)
 	case f.isLive && f.isStalled != f.isStalledIn(&view) && !view.isClosed && f.shard.server.ctx.Err() == nil:
 		f.isStalled = !f.isStalled
 		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})

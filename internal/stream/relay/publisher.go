@@ -127,6 +127,8 @@ func (l *publisherLink) handleControlFrame(frame wire.Frame) error {
 		return decodeAndHandle(frame, l.attachStreams)
 	case wire.TypePing:
 		return decodeAndHandle(frame, l.answerPing)
+	case wire.TypeRoute:
+		return l.receiveRoute(frame)
 	case wire.TypePong:
 		return nil
 	default:

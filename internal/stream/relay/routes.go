@@ -165,6 +165,7 @@ func (st *stream) canContinue(updated *route) bool {
 func (st *stream) setRoute(updated *route, now time.Time) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
+	defer st.acceptPendingRouteLocked()
 	if updated == nil {
 		if st.unassignedAt.IsZero() {
 			st.unassignedAt = now
@@ -190,6 +191,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	updated.replacedKey, updated.replacedKeyExpiry = current.replacedKey, current.replacedKeyExpiry
 	if updated.publisherKey != current.publisherKey {
 		updated.replacedKey, updated.replacedKeyExpiry = current.publisherKey, now.Add(wire.DrainDelay)
+		st.signedRoute, st.pendingRoute = nil, nil
 		st.follower.cancelAll()
 		previousBytes := st.log.GetByteCount()
 		st.log.EvictThrough(min(updated.verifier.GetUnverifiableEnd(), st.log.GetHead()))

@@ -25,6 +25,8 @@ type stream struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	log   relaycore.Log
+	// Subscribers get signedRoute, and pendingRoute waits for the relay's view of the ledger. Either may be nil.
+	signedRoute, pendingRoute *signedRoute
 	// batchCount and batchBytes cover every batch that the log has accepted.
 	batchCount, batchBytes int64
 	demand                 liveDemand

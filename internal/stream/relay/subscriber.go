@@ -112,6 +112,9 @@ func (sub *subscriber) register() error {
 	}
 	st.subscribers[sub.access.subscriberKey] = sub
 	st.follower.isNeeded = true
+	if sub.access.batchLimit > 0 { // The ticket's grant has just had the route.
+		sub.signedRoute = st.signedRoute
+	}
 	st.addFeedLocked(&sub.feed)
 	return nil
 }

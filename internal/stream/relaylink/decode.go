@@ -93,6 +93,10 @@ func (l *Link) handleFrame(frame wire.Frame) error {
 			return err
 		}
 		l.sendControl(wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce()})
+	case wire.TypeRoute:
+		if l.config.HandleRoute != nil {
+			l.config.HandleRoute(frame)
+		}
 	case wire.TypeProbe:
 		nonce, err := relayclient.DecodeProbe(frame)
 		if err != nil {

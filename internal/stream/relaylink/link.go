@@ -41,6 +41,8 @@ type Config struct {
 	// HandleEvent receives the events in order and one at a time. The link reads nothing while it blocks. The last
 	// event is always LinkClosed. An event's Frame is valid only during the call.
 	HandleEvent func(subscribercore.LinkEvent)
+	// HandleRoute, unless nil, receives each Route frame without a check, in turn with HandleEvent.
+	HandleRoute func(wire.Frame)
 	// AnswerProbe returns the signed receipt for a probe, or nil to leave it unanswered. It is called in turn with HandleEvent.
 	AnswerProbe func(nonce []byte) *apiv1.Receipt
 }

@@ -20,6 +20,8 @@ type Route struct {
 	HasNewKeys bool
 	// HasNewPublisherKey is true when the key of every earlier frame has been replaced.
 	HasNewPublisherKey bool
+	// HasNewStream is true when the earlier routes belong to a stream that had closed before the subscription began.
+	HasNewStream bool
 	// LastRun is set when the stream has closed, and implies EventStreamClosed.
 	LastRun *LastRun
 }

@@ -74,6 +74,9 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 	s.settleLoss()
 	switch event.Kind {
 	case EventRoute:
+		if event.Route.HasNewStream {
+			s.leaveStream()
+		}
 		s.setRoute(*event.Route)
 	case EventLink:
 		relay, departed := findRelay(s.relays, event.Relay), findRelay(s.departed, event.Relay)
@@ -202,11 +205,29 @@ func (s *Subscription) resumeReading() {
 	}
 }
 
-func (s *Subscription) endSubscription() {
+func (s *Subscription) closeLinks() {
 	for _, relay := range s.relays {
 		s.closeLink(relay)
 	}
 	s.closeDepartedLinks()
+}
+
+// leaveStream forgets a stream that the name did not mean. A started subscription keeps its head, so that sequence numbers only
+// rise, and reports one gap for whatever either stream may have so far.
+func (s *Subscription) leaveStream() {
+	s.closeLinks()
+	head, until := s.GetHead(), wire.GetMaxGeneration(s.now.Add(s.route.ClockOffset)).GetLastSequence()
+	*s = Subscription{
+		config: s.config, start: startState{isFixed: s.start.isFixed}, order: orderState{head: head, knownHead: head},
+		now: s.now, isPaused: s.isPaused, counters: s.counters, actions: s.actions,
+	}
+	if s.start.isFixed {
+		s.reportPossibleGap(0, max(head, until))
+	}
+}
+
+func (s *Subscription) endSubscription() {
+	s.closeLinks()
 	s.emitClaim()
 	s.emitAction(Action{Kind: ActionEnd})
 	s.hasEnded, s.wakeAt, s.order.buffer = true, time.Time{}, nil

@@ -11,6 +11,10 @@ superseded. The ledger returned with the standby registered, so the old publishe
 report of silence sufficed, and a relay that resumes from a pause of 8 s makes that report about a live publisher.
 
 **Fix.** Most of the relays that follow the later run must report it. Requiring all of them would let one lying relay stop the stream until the ledger returns. A signed
-`RunEnd` still needs only one relay. A standby that most relays lose for a while, and that the ledger has registered, can still end in the same way.
+`RunEnd` still needs only one relay.
 
-**Test.** `TestOnlyMostRelaysShowThatAProvisionalStandbyIsSilent` in `internal/stream/publishercore`.
+That left two cases. The first relay to answer was "one of one", so the reports must now last for 5 s. And a standby that most relays really lose, and whose start the
+ledger had accepted without an answer, still stopped as unregistered. A publisher that has submitted a start now stops only on the ledger's word.
+
+**Tests.** `TestOnlyMostRelaysShowThatAProvisionalStandbyIsSilent`, `TestFirstReportDoesNotShowThatAProvisionalStandbyIsSilent` and
+`TestStandbyWithAnUnansweredStartOutlastsTheRunThatNumberedAboveIt` in `internal/stream/publishercore`.

@@ -62,6 +62,16 @@ for (const [name, frame] of Object.entries<string>(wire.invalid_frames)) {
   test(`frame ${name} is refused`, () => assert.rejects(verifier.verifyFrame(decodeHex(frame)), InvalidFrameError));
 }
 
+test("the route verifies, and no truncated or altered one does", async () => {
+  const frame = decodeHex(wire.route_frame);
+  const route = await verifier.verifyRoute(frame);
+  assert.deepEqual([route?.routeVersion, route?.relays.map(({ address }) => address)], [6n, ["", "relay.example:7400"]]);
+  for (let index = 4; index < frame.length; index++) {
+    assert.equal(await verifier.verifyRoute(frame.slice(0, index)), undefined);
+    assert.equal(await verifier.verifyRoute(frame.map((byte, position) => (position === index ? byte ^ 1 : byte))), undefined);
+  }
+});
+
 test("every truncated or altered body is refused", async () => {
   const frame = decodeHex(wire.frames.second_batch.frame);
   for (let index = 4; index < frame.length; index++) {

@@ -21,6 +21,8 @@ export interface Route {
   hasNewKeys: boolean;
   /** The key of every earlier frame has been replaced. */
   hasNewPublisherKey?: boolean;
+  /** The earlier routes belong to a stream that had closed before the subscription began. */
+  hasNewStream?: boolean;
   /** Set when the stream has closed. It implies StreamClosed. */
   lastRun?: LastRun | undefined;
 }

@@ -3,7 +3,7 @@
 
 import { distantFuture, type Time } from "../time.js";
 import { emptyHeader } from "../wire/header.js";
-import { getGeneration, getMaxGeneration } from "../wire/sequence.js";
+import { getGeneration, getHigher, getLastSequence, getMaxGeneration } from "../wire/sequence.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
 import { promoteResumedBackup } from "./detached_backlog.js";
 import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
@@ -12,14 +12,14 @@ import { Fault } from "./fault.js";
 import { maintainFeeds, updatePrimaryHealth } from "./feeds.js";
 import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
-import { acceptEvent, requestHigherRun } from "./order.js";
+import { acceptEvent, reportPossibleGap, requestHigherRun } from "./order.js";
 import { admitLinkEvent } from "./outdated_feed.js";
 import { updateRedundancy } from "./redundancy.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { closeExcessBackups } from "./search.js";
 import { considerStart, maintainStart } from "./start.js";
-import type { Core } from "./state.js";
+import { Core } from "./state.js";
 
 /** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
 export function stepCore(core: Core, now: Time, event: Event): Action[] {
@@ -36,6 +36,7 @@ export function stepCore(core: Core, now: Time, event: Event): Action[] {
 function handleEvent(core: Core, event: Event): void {
   switch (event.kind) {
     case EventKind.Route:
+      if (event.route.hasNewStream) leaveStream(core);
       return setRoute(core, event.route);
     case EventKind.Link: {
       const departed = core.departed.get(event.relay);
@@ -117,9 +118,27 @@ function resumeReading(core: Core): void {
   }
 }
 
-function endSubscription(core: Core): void {
+function closeLinks(core: Core): void {
   for (const relay of core.relays) closeLink(core, relay);
   closeDepartedLinks(core);
+}
+
+/**
+ * Forgets a stream that the name did not mean. A started subscription keeps its head, so that sequence numbers only rise, and
+ * reports one gap for whatever either stream may have so far.
+ */
+function leaveStream(core: Core): void {
+  closeLinks(core);
+  const { head, now, isPaused, counters, actions, start } = core;
+  const until = getLastSequence(getMaxGeneration(now + core.timing.clockOffset));
+  Object.assign(core, new Core(core.config), { now, isPaused, counters, actions });
+  core.start.isFixed = start.isFixed;
+  core.order.head = core.order.knownHead = head;
+  if (start.isFixed) reportPossibleGap(core, 0n, getHigher(head, until));
+}
+
+function endSubscription(core: Core): void {
+  closeLinks(core);
   emitClaim(core);
   core.emitAction({ kind: ActionKind.End });
   core.hasEnded = true;

@@ -1,5 +1,5 @@
 import type { AccessError, Gap, Message, State, Statistics, Status } from "../api.js";
-import { type Action, ActionKind, type Event, EventKind, type RelayId } from "../core/event.js";
+import { type Action, ActionKind, type Event, EventKind, type RelayId, type Route } from "../core/event.js";
 import { Fault } from "../core/fault.js";
 import { type LinkEvent, type Mode } from "../core/link_event.js";
 import { getService } from "../core/loss.js";
@@ -11,6 +11,7 @@ import { CloseCode } from "../generated/streamjury/v1/stream_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { millisecond } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
+import type { Frame } from "../wire/frame.js";
 import type { SubscriberKey } from "../wire/identity.js";
 import { applyTimeout, getTime, Timer } from "./clock.js";
 import { Condition } from "./condition.js";
@@ -161,13 +162,27 @@ export class Driver {
     if (route.hasNewPublisherKey) {
       for (const link of this.links.values()) this.linksWithReplacedKey.add(link);
     }
+    if (!closure || route.lastRun || route.hasNewKeys || grant.hasNewRelays) this.setRoute(route); // Any other route would restart the drain.
+    if (route.lastRun?.hasEnd === false) this.keeper.refreshGrant("urgent"); // A running publisher records its end when it learns of the closure.
+    if (closure) this.handleEvent({ kind: EventKind.StreamClosed });
+  }
+
+  private setRoute(route: Route): void {
     if (route.relays.length === 0) {
       this.linkError = new Error("no relay is assigned to the stream");
       this.keeper.refreshGrant("urgent");
     }
-    if (!closure || route.lastRun || route.hasNewKeys || grant.hasNewRelays) this.handleEvent({ kind: EventKind.Route, route }); // Any other route would restart the drain.
-    if (route.lastRun?.hasEnd === false) this.keeper.refreshGrant("urgent"); // A running publisher records its end when it learns of the closure.
-    if (closure) this.handleEvent({ kind: EventKind.StreamClosed });
+    this.handleEvent({ kind: EventKind.Route, route });
+  }
+
+  /** Keeps a primary that remains until the next grant, because every subscriber gets the frame at once. */
+  private async handleRoute(frame: Frame): Promise<void> {
+    const route = (await this.keeper.applyRoute(frame))?.createCoreRoute(this.settings.disableReceipts ?? false);
+    if (!route || this.refusal) return;
+    const primary = this.primaryRelayId;
+    if (route.relays.includes(primary)) route.relays = [primary, ...route.relays.filter((id) => id !== primary)];
+    else this.keeper.refreshGrant("due"); // The counter learns of the new primary, and a grant corrects a route that a stolen key has signed.
+    this.setRoute(route);
   }
 
   private updateLastTickets(previous: Grant, next: Grant): void {
@@ -249,6 +264,7 @@ export class Driver {
       mode,
       isRedundant,
       handleEvent: (event) => this.handleLinkEvent(relayId, link, event),
+      handleRoute: (frame) => this.handleRoute(frame),
       answerProbe: async (nonce) =>
         this.settings.disableReceipts ? undefined : this.receipts.signProbeAnswer(this.createStatement(relayId, getService(this.core, relayId)), nonce),
     });
@@ -270,10 +286,12 @@ export class Driver {
     // While the issuer answers, it decides whether the ticket has expired. An auditor has no long ticket to show.
     if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED && this.keeper.error) this.keeper.showLongTicket();
     // When no relay serves the subscription, the likely cause is a new route, service key or publisher key.
-    const isBackupInvalid = fault !== Fault.Disconnected && (relayId !== this.primaryRelayId || this.core.relays.length === 1);
+    const isLastResort = relayId !== this.primaryRelayId || this.core.relays.length === 1;
+    const isInvalid = fault !== Fault.Disconnected;
     const isUnassigned = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED;
     const isRouteStale = isUnassigned && (getCoreStatus(this.core) !== "live" || relayId === this.primaryRelayId);
-    this.keeper.refreshGrant(isBackupInvalid || isRouteStale || !this.core.hasOpenLink ? "urgent" : "due");
+    if (isRouteStale || (isLastResort && (isInvalid || !this.core.hasOpenLink))) this.keeper.refreshGrant("urgent");
+    else if (isInvalid || (cause instanceof CloseError && cause.close.code !== CloseCode.SHUTTING_DOWN)) this.keeper.refreshGrant("due"); // A mere failover needs no issuer.
   }
 
   private createStatement(relayId: RelayId, service: Service): Statement {

@@ -2,6 +2,7 @@ import { equals } from "@bufbuild/protobuf";
 import type { Route } from "../core/event.js";
 import type { Grant as GrantMessage } from "../generated/streamjury/v1/issuer_pb.js";
 import { type RelayEndpoint, RelayEndpointSchema, type StreamRoute } from "../generated/streamjury/v1/records_pb.js";
+import type { Route as SignedRoute } from "../generated/streamjury/v1/stream_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { type Duration, millisecond, type Time } from "../time.js";
 import { Decrypter } from "../wire/batch.js";
@@ -11,6 +12,13 @@ import { getPositionOrder } from "../wire/relay_order.js";
 import { createStream, encodeTicket, type Stream } from "../wire/ticket.js";
 import { Verifier } from "../wire/verifier.js";
 
+/** The relays of a grant, or of a publisher's Route frame. */
+export type DatedRelays = Pick<SignedRoute, "ledgerTimeMs" | "routeVersion" | "relays">;
+
+/** Orders two routes of one stream by the ledger's time first, because a restore of the ledger repeats versions. */
+export function isLaterRoute(route: DatedRelays, other: DatedRelays): boolean {
+  return route.ledgerTimeMs === other.ledgerTimeMs ? route.routeVersion > other.routeVersion : route.ledgerTimeMs > other.ledgerTimeMs;
+}
 
 /** An issuer's well-formed grant, with its times on the monotonic clock. */
 export class Grant {
@@ -26,6 +34,7 @@ export class Grant {
   /** By payload key ID. */
   readonly decrypters = new Map<bigint, Decrypter>();
   readonly hasNewRelays: boolean;
+  private readonly hasNewStream: boolean;
   private readonly hasNewKeys: boolean;
   private readonly hasNewPublisherKey: boolean;
 
@@ -46,7 +55,8 @@ export class Grant {
 
     const isNew = (name: "publisherKey" | "serviceKey") => previous !== undefined && !areBytesEqual(route[name], previous.route[name]);
     this.hasNewPublisherKey = isNew("publisherKey");
-    const needsNewVerifier = this.hasNewPublisherKey || (previous !== undefined && route.formerPublishers.at(-1)?.lastGeneration !== previous.route.formerPublishers.at(-1)?.lastGeneration);
+    this.hasNewStream = previous !== undefined && !areBytesEqual(stream.scope, previous.stream.scope);
+    const needsNewVerifier = this.hasNewPublisherKey || this.hasNewStream || (previous !== undefined && route.formerPublishers.at(-1)?.lastGeneration !== previous.route.formerPublishers.at(-1)?.lastGeneration);
     this.hasNewKeys = needsNewVerifier || isNew("serviceKey");
     this.hasNewRelays = route.relays.length !== previous?.route.relays.length || route.relays.some((relay, position) => !equals(RelayEndpointSchema, relay, previous.route.relays[position]!));
     this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.formerPublishers);
@@ -83,13 +93,27 @@ export class Grant {
    */
   inheritTicket(previous: Grant): Grant | undefined {
     const { renewAtMs, reportRight } = previous.message;
-    const hasSamePlacement = this.ticket.slot === previous.ticket.slot && this.ticket.bestEffort === previous.ticket.bestEffort;
+    const hasSamePlacement = !this.hasNewStream && this.ticket.slot === previous.ticket.slot && this.ticket.bestEffort === previous.ticket.bestEffort;
     if (this.message.timeMs >= renewAtMs || !hasSamePlacement || !areBytesEqual(this.route.serviceKey, previous.route.serviceKey)) {
       return undefined;
     }
     const message = { ...this.message, ticket: previous.ticket, reportRight, longTicket: this.message.longTicket ?? this.ticket };
     if (renewAtMs < message.renewAtMs) message.renewAtMs = renewAtMs;
     return new Grant(message, this.route, previous.ticket, this.stream, this.receivedAt, previous);
+  }
+
+  get datedRelays(): DatedRelays {
+    return { ledgerTimeMs: this.message.ledgerTimeMs, routeVersion: this.route.routeVersion, relays: this.route.relays };
+  }
+
+  /** Returns this grant with other relays, as the successor of previous. */
+  replaceRelays({ ledgerTimeMs, routeVersion, relays }: DatedRelays, previous: Grant): Grant {
+    return new Grant({ ...this.message, ledgerTimeMs }, { ...this.route, routeVersion, relays }, this.ticket, this.stream, this.receivedAt, previous);
+  }
+
+  /** Keeps the later relays of previous, unless the key that may have signed them has been replaced. */
+  inheritRelays(previous: Grant): Grant {
+    return this.verifier === previous.verifier && isLaterRoute(previous.datedRelays, this.datedRelays) ? this.replaceRelays(previous.datedRelays, previous) : this;
   }
 
   findRelay(relayId: number): RelayEndpoint | undefined {
@@ -108,6 +132,7 @@ export class Grant {
       mayReport: message.reportRight !== undefined && !disableReceipts,
       hasNewKeys: this.hasNewKeys,
       hasNewPublisherKey: this.hasNewPublisherKey,
+      hasNewStream: this.hasNewStream,
       lastRun: route.lastRun && { runId: route.lastRun.id, hasEnd: end !== undefined, lastSequence: end?.lastSequence ?? 0n, uncertainBefore: end?.uncertainBefore ?? 0n },
     };
   }

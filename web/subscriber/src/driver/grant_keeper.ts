@@ -1,10 +1,12 @@
 import { AccessError } from "../api.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { distantPast, getBackoff, millisecond, second, type Time } from "../time.js";
+import type { Frame } from "../wire/frame.js";
 import type { Header } from "../wire/header.js";
+import { maxClockLead } from "../wire/sequence.js";
 import { getTime, Timer } from "./clock.js";
 import { convertToError } from "./errors.js";
-import type { Grant } from "./grant.js";
+import { type Grant, isLaterRoute } from "./grant.js";
 import { ClosedStreamError, type IssuerSession, RevokedError } from "./issuer.js";
 import { TicketSeries } from "./ticket_series.js";
 
@@ -81,6 +83,19 @@ export class GrantKeeper {
     this.scheduleRenewal();
   }
 
+  /** Takes the relays of a publisher's Route frame, and returns the resulting grant if they differ. A frame that does not verify is no fault: the grant may lack its key. */
+  async applyRoute(frame: Frame): Promise<Grant | undefined> {
+    const { verifier } = this.credentials.grant;
+    const route = await verifier.verifyRoute(frame);
+    const { grant: previous, ticket } = this.credentials;
+    if (!route || verifier !== previous.verifier || previous.route.lastRun || !isLaterRoute(route, previous.datedRelays)) return undefined;
+    if (Number(route.ledgerTimeMs) * millisecond > getTime() + previous.clockOffset + maxClockLead) return undefined;
+    const grant = previous.replaceRelays(route, previous);
+    this.listener.handleRenewal(previous, grant);
+    this.current = { grant, ticket };
+    return grant.hasNewRelays ? grant : undefined;
+  }
+
   getTicket(relayId: number): Ticket {
     const { grant, ticket } = this.credentials;
     return ticket.batchLimit > 0 && ticket.relayId !== relayId ? grant.ticket : ticket;
@@ -136,7 +151,8 @@ export class GrantKeeper {
   }
 
   private replaceGrant(issued: Grant, closure?: AccessError): void {
-    const received = this.current && issued.message.keepsPreviousTickets ? issued.keepLastTicket(this.current.grant) : issued;
+    let received = this.current && issued.message.keepsPreviousTickets ? issued.keepLastTicket(this.current.grant) : issued;
+    if (this.current && !closure) received = received.inheritRelays(this.current.grant);
     const continued = this.current && received.inheritTicket(this.current.grant);
     const grant = continued ?? received;
     if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;

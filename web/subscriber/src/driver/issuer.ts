@@ -28,6 +28,7 @@ const comparisonTimeoutMs = requestTimeoutMs / 2;
 const tokenTimeout = 15 * second;
 const renewalPassHeader = "Streamjury-Renewal-Pass";
 const maxStreamId = 2 ** 32 - 1;
+const maxRouteVersion = 2n ** 64n - 1n;
 
 interface Issuer {
   url: string;
@@ -78,6 +79,14 @@ function supersedesGrant({ message, route }: Grant, other: Grant | undefined): b
   return !other || !message.stale || (other.message.stale && route.routeVersion >= other.route.routeVersion);
 }
 
+/**
+ * Reports whether a stream had closed before the join, unknown to the issuer. The ledger dates a closure by its last seal, so one
+ * in the round that a current issuer had is taken to follow the join.
+ */
+function followsClosure(join: GrantMessage, { closedAtMs }: StreamRoute): boolean {
+  return closedAtMs !== 0n && closedAtMs <= join.timeMs && (join.stale || join.ledgerTimeMs < closedAtMs);
+}
+
 /** Connect derives a code from the status of any error page, so a proxy's 403 or 404 would pass for an issuer's refusal. */
 async function fetchFromIssuer(input: RequestInfo | URL, init?: RequestInit): Promise<Response> {
   // With keepalive, the release of a ticket outlives the page.
@@ -101,6 +110,7 @@ export class IssuerSession {
   private latest: { issuer: Issuer; grant: Grant; release: MessageInitShape<typeof ReleaseTicketRequestSchema> } | undefined;
   /** The grant of the last ClosedStreamError since latest. The next grant's keys are new only if they differ from its keys. */
   private finalGrant: Grant | undefined;
+  private firstGrant: GrantMessage | undefined;
 
   constructor(
     private readonly settings: Settings,
@@ -120,35 +130,45 @@ export class IssuerSession {
     return [this.latest ? "renewal" : "join", ...[...this.settings.issuerUrls].sort()].join(" ");
   }
 
-  /** Tries each issuer, and returns a grant whose route is no older than the last. */
+  /**
+   * Tries each issuer, and returns a grant whose route is no older than the last. It is for another stream only if the last one
+   * had closed before the first grant.
+   */
   async requestGrant(signal: AbortSignal): Promise<Grant> {
     try {
       return await this.exchangeGrant(signal).catch((failure: Error) => {
         if (!this.latest || !hasReason(failure, "unknown-stream")) throw failure;
-        return this.exchangeGrant(signal, this.latest.grant.route);
+        return this.exchangeGrant(signal, { previousRoute: this.latest.grant.route });
       });
     } catch (failure) {
       if (!(failure instanceof ClosedStreamError)) throw failure;
+      if (this.firstGrant && followsClosure(this.firstGrant, failure.grant.route)) {
+        // No issuer that has missed the closure answers.
+        const join = { previousTicket: undefined, releaseSignature: undefined, knownStreamId: failure.grant.route.streamId, knownRouteVersion: maxRouteVersion };
+        const answer = await this.exchangeGrant(signal, join).catch(convertToError);
+        if (!(answer instanceof Error)) return answer;
+        if (!isClosure(answer)) throw answer;
+      }
       if (!supersedesGrant(failure.grant, this.finalGrant)) throw new AccessError("unknown-stream", failure.message);
       this.finalGrant = failure.grant;
       throw failure;
     }
   }
 
-  private async exchangeGrant(signal: AbortSignal, previousRoute?: StreamRoute): Promise<Grant> {
+  private async exchangeGrant(signal: AbortSignal, fields: Request = {}): Promise<Grant> {
     const { streamName } = this.settings;
     const token = await this.getToken();
     const { ticket: previousTicket, signature: releaseSignature } = this.latest?.release ?? {};
-    const request = { streamName, token, subscriberKey: this.key.publicKey, previousTicket, previousRoute, releaseSignature, websocket: true };
+    const request = { streamName, token, subscriberKey: this.key.publicKey, previousTicket, releaseSignature, websocket: true, ...fields };
     const failures = new Map<Issuer, Error>();
     const listRemaining = () => this.issuers.filter((issuer) => !failures.has(issuer));
     try {
       const offer = await this.requestFromAny(request, failures, signal);
       const others = listRemaining().filter((issuer) => issuer !== offer.issuer);
-      return await this.acceptGrant(offer.grant.message.stale ? await this.findNewerGrant(offer, request, others, signal) : offer);
+      return await this.acceptGrant(offer.grant.message.stale ? await this.findNewerGrant(offer, request, others, signal) : offer, request);
     } catch (cause) {
       const failure = convertToError(cause);
-      throw previousRoute && isClosure(failure) && !hasLastRoute(failure) ? await this.findLastGrant(failure, request, listRemaining(), signal) : failure;
+      throw request.previousRoute && isClosure(failure) && !hasLastRoute(failure) ? await this.findLastGrant(failure, request, listRemaining(), signal) : failure;
     }
   }
 
@@ -241,14 +261,15 @@ export class IssuerSession {
     return { issuer, trust, grant: previous ? await replaceOutdatedRoute(grant, previous) : grant };
   }
 
-  private async acceptGrant({ issuer, grant, trust }: Offer): Promise<Grant> {
+  private async acceptGrant({ issuer, grant, trust }: Offer, request: Request): Promise<Grant> {
     const previous = this.latest?.grant;
     const { route, stream, ticket } = grant;
     this.trust = trust;
-    if (previous && !areBytesEqual(stream.scope, previous.stream.scope)) {
+    if (previous && request.previousTicket && !areBytesEqual(stream.scope, previous.stream.scope)) {
       throw new AccessError("unknown-stream", `stream ${previous.stream.id} was closed, and name ${JSON.stringify(route.name)} now belongs to stream ${stream.id}`);
     }
     this.finalGrant = undefined;
+    this.firstGrant ??= grant.message;
     this.latest = { issuer, grant, release: { ticket, signature: await this.key.signBytes(encodeRelease(stream, ticket)) } };
     return grant;
   }

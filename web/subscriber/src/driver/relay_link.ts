@@ -31,6 +31,8 @@ export interface RelayLinkConfig {
   isRedundant: boolean;
   /** Receives the events in order, and Closed last. The link stops reading while the promise is pending. */
   handleEvent: (event: LinkEvent) => Promise<void>;
+  /** Receives each Route frame without a check, after the events that precede it. */
+  handleRoute: (frame: Frame) => Promise<void>;
   answerProbe: (nonce: Uint8Array) => Promise<Receipt | undefined>;
 }
 
@@ -134,6 +136,10 @@ export class RelayLink {
     switch (getFrameType(frame)) {
       case FrameType.Ping:
         this.sendFrame(encodeControl(FrameType.Pong, control.PongSchema, { nonce: decodeControl(frame, control.PingSchema).nonce }));
+        return [];
+      case FrameType.Route:
+        await this.emitted;
+        await this.config.handleRoute(frame);
         return [];
       case FrameType.Probe:
         await this.answerProbe(decodeControl(frame, control.ProbeSchema).nonce);

@@ -33,6 +33,7 @@ export enum FrameType {
   RepairData,
   RepairEnd,
   Gap,
+  Route,
 }
 
 /** One whole encoded frame, header included. */

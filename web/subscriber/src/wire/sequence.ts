@@ -4,6 +4,8 @@ export type Sequence = bigint;
 const indexBits = 26n;
 const microsPerGeneration = 62_500;
 
+/** How far ahead of its own clock, in microseconds, a receiver accepts a generation or a route. */
+export const maxClockLead = 60e6;
 export const maxRunLength = (1n << indexBits) - 2n;
 export const minGeneration = 1n << (53n - indexBits);
 export const generationLimit = 1n << (63n - indexBits);
@@ -23,7 +25,7 @@ export function getLastSequence(generation: bigint): Sequence {
 
 /** Returns the highest generation that a receiver accepts at a network time in Unix microseconds: a minute ahead. */
 export function getMaxGeneration(networkTimeMicros: number): bigint {
-  return getHigher(minGeneration, BigInt(Math.floor((networkTimeMicros + 60e6) / microsPerGeneration)));
+  return getHigher(minGeneration, BigInt(Math.floor((networkTimeMicros + maxClockLead) / microsPerGeneration)));
 }
 
 export function getIndexInRun(sequence: Sequence): bigint {

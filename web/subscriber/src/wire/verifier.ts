@@ -1,5 +1,6 @@
+import { type Route, RouteSchema } from "../generated/streamjury/v1/stream_pb.js";
 import { type Bytes, hashBytes } from "./bytes.js";
-import { type Frame, frameHeaderSize, InvalidFrameError } from "./frame.js";
+import { decodeControl, type Frame, frameHeaderSize, InvalidFrameError } from "./frame.js";
 import { ciphertextOffset, decodeFields, decodeHeader, emptyHeader, type Header, streamOffset } from "./header.js";
 import { encodeSignedBytes, PublicKey } from "./identity.js";
 import { getGeneration } from "./sequence.js";
@@ -31,6 +32,15 @@ export class Verifier {
     if (proof.length !== proofSize) throw new InvalidFrameError(`head proof has ${proof.length} bytes, expected ${proofSize}`);
     const frame = proof.slice();
     return this.verifySignature(decodeFields(frame), frame, frame.subarray(ciphertextOffset));
+  }
+
+  /** Returns undefined unless the current key has signed the Route frame. */
+  async verifyRoute(frame: Frame): Promise<Route | undefined> {
+    const message = frame.subarray(streamOffset);
+    const signedBytes = encodeSignedBytes("stream-route.3", this.stream.networkId, this.stream.scope, message);
+    if (message.length === 0 || !(await this.key.verifySignature(signedBytes, frame.subarray(frameHeaderSize, streamOffset)))) return undefined;
+    const route = decodeControl(frame.subarray(streamOffset - frameHeaderSize), RouteSchema);
+    return route.relays.length > 0 ? route : undefined;
   }
 
   private async verifySignature(header: Header, frame: Frame, digest: Bytes): Promise<Header> {

@@ -4,6 +4,8 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { RelayEndpoint } from "./records_pb.js";
+import { file_streamjury_v1_records } from "./records_pb.js";
 import type { Ticket } from "./ticket_pb.js";
 import { file_streamjury_v1_ticket } from "./ticket_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -12,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/stream.proto.
  */
 export const file_streamjury_v1_stream: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSIcCglDaGFsbGVuZ2USDwoHYmluZGluZxgBIAEoDCKAAQoJU3Vic2NyaWJlEiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg0KBXByb29mGAIgASgMEiQKBG1vZGUYAyABKAsyFi5zdHJlYW1qdXJ5LnYxLlNldE1vZGUSEQoJcmVkdW5kYW50GAUgASgISgQIBBAFIkwKB1NldE1vZGUSIwoFc3RhcnQYASABKA4yFC5zdHJlYW1qdXJ5LnYxLlN0YXJ0EhYKDmFmdGVyX3NlcXVlbmNlGAIgASgESgQIAxAEIp0BCgxTdWJzY3JpYmVBY2sSDAoEaGVhZBgBIAEoBBIPCgdzdGFsbGVkGAIgASgIEhIKCmhlYWRfcHJvb2YYAyABKAwSFgoOYWZ0ZXJfc2VxdWVuY2UYBCABKAQSHwoXc2VydmljZV9rZXlfZW5kb3JzZW1lbnQYBSABKAwSFQoNaGVhZF9yZXN0b3JlZBgGIAEoCEoECAcQCEoECAgQCSIuCgVSZW5ldxIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldCJMCgZSZXBhaXISEgoKcmVxdWVzdF9pZBgBIAEoBBIWCg5hZnRlcl9zZXF1ZW5jZRgCIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgDIAEoBCIvCgpSZXBhaXJEYXRhEhIKCnJlcXVlc3RfaWQYASABKAQSDQoFZnJhbWUYAiABKAwiLQoJUmVwYWlyRW5kEhIKCnJlcXVlc3RfaWQYASABKAQSDAoEaGVhZBgCIAEoBCI1CgNHYXASFgoOYWZ0ZXJfc2VxdWVuY2UYASABKAQSFgoOdW50aWxfc2VxdWVuY2UYAiABKAQiHwoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAhKBAgCEAMiOwoEUGluZxINCgVub25jZRgBIAEoBBIWCglyZWR1bmRhbnQYAiABKAhIAIgBAUIMCgpfcmVkdW5kYW50IjQKBFBvbmcSDQoFbm9uY2UYASABKAQSDAoEaGVhZBgCIAEoBBIPCgdzdGFsbGVkGAMgASgIIlkKBUNsb3NlEiYKBGNvZGUYASABKA4yGC5zdHJlYW1qdXJ5LnYxLkNsb3NlQ29kZRIOCgZyZWFzb24YAiABKAkSEgoKaGVhZF9wcm9vZhgDIAEoDEoECAQQByI3CgVQcm9iZRIRCglzdHJlYW1faWQYASABKA0SDAoEc2xvdBgCIAEoBhINCgVub25jZRgDIAEoDCpQCgVTdGFydBINCglTVEFSVF9ORVcQABIPCgtTVEFSVF9BRlRFUhABEhAKDFNUQVJUX0xBVEVTVBACEhUKEVNUQVJUX1JFUEFJUl9PTkxZEAMq6AIKCUNsb3NlQ29kZRIaChZDTE9TRV9DT0RFX1VOU1BFQ0lGSUVEEAASFwoTQ0xPU0VfQ09ERV9DT01QTEVURRABEhgKFENMT1NFX0NPREVfTUFMRk9STUVEEAISGwoXQ0xPU0VfQ09ERV9VTkFVVEhPUklaRUQQAxIdChlDTE9TRV9DT0RFX1RJQ0tFVF9FWFBJUkVEEAQSGwoXQ0xPU0VfQ09ERV9OT1RfQVNTSUdORUQQBhIaChZDTE9TRV9DT0RFX1NMT1dfUkVBREVSEAcSGQoVQ0xPU0VfQ09ERV9PVkVSTE9BREVEEAgSHAoYQ0xPU0VfQ09ERV9TSFVUVElOR19ET1dOEAkSFwoTQ0xPU0VfQ09ERV9SRVBMQUNFRBALEhgKFENMT1NFX0NPREVfRElTUExBQ0VEEAwSHwobQ0xPU0VfQ09ERV9VUEdSQURFX1JFUVVJUkVEEA0iBAgFEAUiBAgKEApCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_ticket]);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSIcCglDaGFsbGVuZ2USDwoHYmluZGluZxgBIAEoDCKAAQoJU3Vic2NyaWJlEiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg0KBXByb29mGAIgASgMEiQKBG1vZGUYAyABKAsyFi5zdHJlYW1qdXJ5LnYxLlNldE1vZGUSEQoJcmVkdW5kYW50GAUgASgISgQIBBAFIkwKB1NldE1vZGUSIwoFc3RhcnQYASABKA4yFC5zdHJlYW1qdXJ5LnYxLlN0YXJ0EhYKDmFmdGVyX3NlcXVlbmNlGAIgASgESgQIAxAEIp0BCgxTdWJzY3JpYmVBY2sSDAoEaGVhZBgBIAEoBBIPCgdzdGFsbGVkGAIgASgIEhIKCmhlYWRfcHJvb2YYAyABKAwSFgoOYWZ0ZXJfc2VxdWVuY2UYBCABKAQSHwoXc2VydmljZV9rZXlfZW5kb3JzZW1lbnQYBSABKAwSFQoNaGVhZF9yZXN0b3JlZBgGIAEoCEoECAcQCEoECAgQCSIuCgVSZW5ldxIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldCJMCgZSZXBhaXISEgoKcmVxdWVzdF9pZBgBIAEoBBIWCg5hZnRlcl9zZXF1ZW5jZRgCIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgDIAEoBCIvCgpSZXBhaXJEYXRhEhIKCnJlcXVlc3RfaWQYASABKAQSDQoFZnJhbWUYAiABKAwiLQoJUmVwYWlyRW5kEhIKCnJlcXVlc3RfaWQYASABKAQSDAoEaGVhZBgCIAEoBCI1CgNHYXASFgoOYWZ0ZXJfc2VxdWVuY2UYASABKAQSFgoOdW50aWxfc2VxdWVuY2UYAiABKAQiHwoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAhKBAgCEAMidwoFUm91dGUSEQoJc3RyZWFtX2lkGAEgASgNEhYKDmxlZGdlcl90aW1lX21zGAIgASgDEhUKDXJvdXRlX3ZlcnNpb24YAyABKAQSLAoGcmVsYXlzGAQgAygLMhwuc3RyZWFtanVyeS52MS5SZWxheUVuZHBvaW50IjsKBFBpbmcSDQoFbm9uY2UYASABKAQSFgoJcmVkdW5kYW50GAIgASgISACIAQFCDAoKX3JlZHVuZGFudCI0CgRQb25nEg0KBW5vbmNlGAEgASgEEgwKBGhlYWQYAiABKAQSDwoHc3RhbGxlZBgDIAEoCCJZCgVDbG9zZRImCgRjb2RlGAEgASgOMhguc3RyZWFtanVyeS52MS5DbG9zZUNvZGUSDgoGcmVhc29uGAIgASgJEhIKCmhlYWRfcHJvb2YYAyABKAxKBAgEEAciNwoFUHJvYmUSEQoJc3RyZWFtX2lkGAEgASgNEgwKBHNsb3QYAiABKAYSDQoFbm9uY2UYAyABKAwqUAoFU3RhcnQSDQoJU1RBUlRfTkVXEAASDwoLU1RBUlRfQUZURVIQARIQCgxTVEFSVF9MQVRFU1QQAhIVChFTVEFSVF9SRVBBSVJfT05MWRADKugCCglDbG9zZUNvZGUSGgoWQ0xPU0VfQ09ERV9VTlNQRUNJRklFRBAAEhcKE0NMT1NFX0NPREVfQ09NUExFVEUQARIYChRDTE9TRV9DT0RFX01BTEZPUk1FRBACEhsKF0NMT1NFX0NPREVfVU5BVVRIT1JJWkVEEAMSHQoZQ0xPU0VfQ09ERV9USUNLRVRfRVhQSVJFRBAEEhsKF0NMT1NFX0NPREVfTk9UX0FTU0lHTkVEEAYSGgoWQ0xPU0VfQ09ERV9TTE9XX1JFQURFUhAHEhkKFUNMT1NFX0NPREVfT1ZFUkxPQURFRBAIEhwKGENMT1NFX0NPREVfU0hVVFRJTkdfRE9XThAJEhcKE0NMT1NFX0NPREVfUkVQTEFDRUQQCxIYChRDTE9TRV9DT0RFX0RJU1BMQUNFRBAMEh8KG0NMT1NFX0NPREVfVVBHUkFERV9SRVFVSVJFRBANIgQIBRAFIgQIChAKQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
 
 /**
  * Challenge is the relay's first frame on a WebSocket connection, where TLS keying material is not available.
@@ -305,6 +307,49 @@ export const StatusSchema: GenMessage<Status> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_stream, 9);
 
 /**
+ * Route names a stream's relays, so that a subscriber needs no issuer to follow them. The frame's body is the publisher's
+ * signature (64 bytes) and then this message.
+ *
+ * The publisher sends it when a relay has accepted the stream, and at each change, also to the relays that leave. Once its own
+ * view agrees, or it has left, a relay sends it to each subscriber; and to a later one behind the first SubscribeAck, unless that
+ * shows a limited ticket. There is no answer.
+ *
+ * @generated from message streamjury.v1.Route
+ */
+export type Route = Message<"streamjury.v1.Route"> & {
+  /**
+   * @generated from field: uint32 stream_id = 1;
+   */
+  streamId: number;
+
+  /**
+   * The ledger's time in the publisher's view. It orders two routes, also a Grant's, and route_version breaks a tie.
+   *
+   * @generated from field: int64 ledger_time_ms = 2;
+   */
+  ledgerTimeMs: bigint;
+
+  /**
+   * @generated from field: uint64 route_version = 3;
+   */
+  routeVersion: bigint;
+
+  /**
+   * One endpoint for each position.
+   *
+   * @generated from field: repeated streamjury.v1.RelayEndpoint relays = 4;
+   */
+  relays: RelayEndpoint[];
+};
+
+/**
+ * Describes the message streamjury.v1.Route.
+ * Use `create(RouteSchema)` to create a new message.
+ */
+export const RouteSchema: GenMessage<Route> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 10);
+
+/**
  * Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
  *
  * Apart from Repair, a subscriber or peer may send a burst of 128 frames, and then 2 a second and 1 for each batch of
@@ -331,7 +376,7 @@ export type Ping = Message<"streamjury.v1.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 10);
+  messageDesc(file_streamjury_v1_stream, 11);
 
 /**
  * @generated from message streamjury.v1.Pong
@@ -360,7 +405,7 @@ export type Pong = Message<"streamjury.v1.Pong"> & {
  * Use `create(PongSchema)` to create a new message.
  */
 export const PongSchema: GenMessage<Pong> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 11);
+  messageDesc(file_streamjury_v1_stream, 12);
 
 /**
  * Close is the relay's last frame on a connection. Its type and its first two fields are the same in every version.
@@ -391,7 +436,7 @@ export type Close = Message<"streamjury.v1.Close"> & {
  * Use `create(CloseSchema)` to create a new message.
  */
 export const CloseSchema: GenMessage<Close> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 12);
+  messageDesc(file_streamjury_v1_stream, 13);
 
 /**
  * Probe asks for a receipt. A stream peer sends it to a relay, which forwards it on the live feed whose ticket's slot
@@ -422,7 +467,7 @@ export type Probe = Message<"streamjury.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 13);
+  messageDesc(file_streamjury_v1_stream, 14);
 
 /**
  * Start selects where the live feed begins.

@@ -1,8 +1,6 @@
 # A stale first grant binds a subscription to a closed stream
 
-Status: open
-
-Known issue (Stalls and wrong reports): If a stream is closed and created again while no issuer follows the ledger, as in the first seconds after a ledger outage, a new subscriber reads the closed one, and then ends with `ErrUnknownStream` although the name is open. Subscribe again.
+Status: fixed
 
 **Found by** two independent tests on real processes.
 
@@ -20,12 +18,14 @@ The 1 to 2 s are the backoff of the view's watch, `maxBackoff` in client/retry.g
 | Refuse stale first grants | Not built: no join succeeds during a ledger outage (P7). |
 | An issuer with a disconnected view looks the name up before a first grant | Not built: each join waits for the timeout while the ledger is silent. |
 | Limit the watch's backoff to 100 ms | After a restart of all ledger nodes, 0 of 4 subscriptions got the closed stream, against 4 of 4 with 2 s; one run each, on a busy machine, with the limit in every daemon. Not kept: it only shortens the interval, changes nothing for a partitioned issuer, and allows 20 times the attempts during an outage. |
-| The subscription continues on the name's open stream after a possible gap, [as a publisher does](fixed/cached-name-supersedes-standby.md) for a cached name | Not built; see below. |
+| The subscription continues on the name's open stream after a possible gap, [as a publisher does](cached-name-supersedes-standby.md) for a cached name | Chosen. |
 
-The last option needs a change in both clients:
+**Fix.** The last route states the ledger's time of the closure. If that precedes the first grant, the session joins again by name, and the core starts over
+on the open stream from its head. "All grants were stale" would be too wide a condition: a subscription that joined the right stream during an outage must end at a later closure.
 
-- The session cannot just accept the higher ID. The core, the links and the keys belong to the closed stream's scope, so the driver must replace them, after the drain.
-- "All grants were stale" is too wide a condition. It also holds, until the first renewal, for a subscription that joined the right stream during an outage, which must end at a later closure.
-  The refusal has to state whether the closure preceded the first grant.
+**Cost.** The ledger dates a closure by its last seal. So a closure just after a join can look earlier, if the issuer was stale or had missed that seal; the subscription then continues
+after a gap where it could have ended. In the other direction, an issuer that is connected, has the last seal, and lags only by the closure itself still binds the closed stream. That is
+a race of milliseconds with the closure. Continuing there too would make every subscription that a closure follows within one round ignore it.
 
-**Test.** `TestSessionWithOnlyStaleGrantsFollowsItsNameToTheOpenStream` in internal/daemon/sponsornode is an expected failure.
+**Tests.** `TestSubscriptionToAStreamThatHadClosedContinuesOnTheOpenOne` and `TestBrowserContinuesOnTheOpenStreamAfterOneThatHadClosed` in test/datapath, and
+`TestSessionWithOnlyStaleGrantsFollowsItsNameToTheOpenStream` in internal/daemon/sponsornode.
