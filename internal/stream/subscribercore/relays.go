@@ -199,6 +199,9 @@ func (s *Subscription) reserveBackupLink(mode Mode) bool {
 
 // isOverdue reports whether the link has taken unusually long to answer.
 func (s *Subscription) isOverdue(link *Link, waitingSince time.Time) bool {
+	if !s.start.isFixed && !s.pollDeadline(s.start.hedgeAt) {
+		return false
+	}
 	if link.isQueued {
 		return s.pollDeadline(waitingSince.Add(link.config.ConnectTimeout / 2))
 	}

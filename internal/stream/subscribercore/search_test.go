@@ -20,6 +20,18 @@ var searchScenarios = map[string]func(*testing.T, *model){
 		m.failPrimary(Config{}, behavior{isFrozen: true})
 		require.Less(t, m.getMaxDelay(), 2500*time.Millisecond)
 	},
+	"join_of_busy_relays_dials_only_its_primary": func(t *testing.T, m *model) {
+		require.Equal(t, 1, m.countDialsOfSlowJoin(StartNew))
+	},
+	"join_of_busy_relays_asks_only_a_majority_for_the_latest": func(t *testing.T, m *model) {
+		require.Equal(t, len(m.relays)/2+1, m.countDialsOfSlowJoin(StartLatest))
+	},
+	"join_passes_a_frozen_primary": func(t *testing.T, m *model) {
+		freezeRelay(m.relays[0])
+		m.subscribe(Config{})
+		m.advance(firstAckTimeout)
+		require.NotEmpty(t, m.listActions(ActionStart))
+	},
 	"freeze_in_a_short_pause_after_a_burst": func(t *testing.T, m *model) {
 		m.subscribe(Config{})
 		m.publishBatches(20, fastInterval)
@@ -51,6 +63,16 @@ var searchScenarios = map[string]func(*testing.T, *model){
 }
 
 func TestSearchScenarios(t *testing.T) { runScenarios(t, searchScenarios) }
+
+func (m *model) countDialsOfSlowJoin(start Start) int {
+	for _, relay := range m.relays {
+		relay.handshakeDelay = 1500 * time.Millisecond
+	}
+	m.publishBatches(1, time.Second)
+	m.subscribe(Config{Mode: Mode{Start: start}})
+	m.advance(10 * time.Second)
+	return len(m.listActions(ActionDial))
+}
 
 // cutRelays applies fault to every relay but the one at servingIndex while the stream continues, and requires delivery.
 func (m *model) cutRelays(servingIndex int, fault func(*modelRelay)) {

@@ -8,8 +8,13 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
-// secondAckTimeout bounds the wait for further relays when the first could not show that it is current.
-const secondAckTimeout = 4 * minResponseTimeout
+const (
+	// secondAckTimeout bounds the wait for further relays when the first could not show that it is current.
+	secondAckTimeout = 4 * minResponseTimeout
+	// firstAckTimeout exceeds the wait in a busy relay's queue. A join is owed no message yet, and one that took a slow
+	// handshake for a failure would multiply the storm that makes it slow.
+	firstAckTimeout = DefaultConnectTimeout / 2
+)
 
 // startState finds the position at which a subscription starts. Only a signed frame can set it, so a relay cannot
 // place it above the stream's head.
@@ -19,6 +24,8 @@ type startState struct {
 	best       LinkEvent
 	firstAckAt time.Time
 	fixedAt    time.Time
+	// hedgeAt is the time before which no dial is overdue.
+	hedgeAt time.Time
 	// hasVerifiedFrame means that a live feed has had a valid frame before the start.
 	hasVerifiedFrame bool
 }
@@ -40,7 +47,9 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 		if s.config.Mode.Start == StartNew && relay.hasProof && link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
 			s.startAtBestProof()
 		}
-		s.start.firstAckAt = GetEarliest(s.start.firstAckAt, s.now)
+		if s.start.firstAckAt.IsZero() { // The further handshakes may take as long as this one.
+			s.start.firstAckAt, s.start.hedgeAt = s.now, s.now.Add(link.responseTimeout)
+		}
 	}
 }
 
@@ -72,6 +81,9 @@ func (s *Subscription) resetStart() {
 func (s *Subscription) needsSecondAck() bool { return !s.start.isFixed && !s.start.firstAckAt.IsZero() }
 
 func (s *Subscription) maintainStart() {
+	if s.start.hedgeAt.IsZero() && s.config.Mode.Start != StartAfter {
+		s.start.hedgeAt = s.now.Add(firstAckTimeout)
+	}
 	// An unreachable relay that may retain the latest message must not hold back newer ones.
 	if order := &s.order; order.optional > s.GetHead() && len(order.buffer) > 0 && s.pollDeadline(s.start.fixedAt.Add(secondAckTimeout)) {
 		s.skipMissing(order.optional)

@@ -134,6 +134,8 @@ function reserveBackupLink(core: Core, mode: Mode): boolean {
 
 /** Reports whether link has taken unusually long to answer. */
 export function isOverdue(core: Core, link: Link, waitingSince: Time): boolean {
+  const { isFixed, hedgeAt } = core.start;
+  if (!isFixed && hedgeAt !== undefined && !core.pollDeadline(hedgeAt)) return false;
   return core.pollDeadline(waitingSince + link.responseTimeout);
 }
 

@@ -1,11 +1,11 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
-import { distantFuture, getHeartbeatInterval } from "../time.js";
+import { distantFuture, getHeartbeatInterval, type Time } from "../time.js";
 import { emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
 import { getFirstSequence, getGeneration, getHigher, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
-import { minResponseTimeout } from "./link.js";
+import { defaultConnectTimeout, minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { deliverBatches, reportPossibleGap, reportProvisionalRun, skipMissing } from "./order.js";
 import { closeLink, demoteBackup, dialRelay, isOverdue, type LinkedRelay } from "./relays.js";
@@ -13,6 +13,8 @@ import type { Core } from "./state.js";
 
 /** Bounds the wait for further relays when the first could not show that it is current. */
 const secondAckTimeout = 4 * minResponseTimeout;
+/** Exceeds the wait in a busy relay's queue. A join that took a slow handshake for a failure would multiply the storm that makes it slow. */
+const firstAckTimeout = defaultConnectTimeout / 2;
 
 /** Finds the position at which a subscription starts. Only a signed frame can set it, so a relay cannot move it above the stream's head. */
 export class StartState {
@@ -21,6 +23,8 @@ export class StartState {
   best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
+  /** The time before which no dial is overdue. */
+  hedgeAt: Time | undefined;
   /** A live feed has had a valid frame before the start. */
   hasVerifiedFrame = false;
 
@@ -46,7 +50,9 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
     if (isAfter(event.header, best.header) || (best.isRestored && !isAfter(best.header, event.header))) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
     if (mode.start === Start.NEW && relay.hasProof && link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
-    core.start.firstAckAt = Math.min(core.start.firstAckAt, core.now);
+    if (core.start.firstAckAt !== distantFuture) return;
+    core.start.firstAckAt = core.now;
+    core.start.hedgeAt = core.now + link.responseTimeout; // The further handshakes may take as long as this one.
   }
 }
 
@@ -70,6 +76,7 @@ export function resetStart(core: Core): void {
 }
 
 export function maintainStart(core: Core): void {
+  if (core.config.mode.start !== Start.AFTER) core.start.hedgeAt ??= core.now + firstAckTimeout;
   // An unreachable relay that may retain the latest message must not hold back newer ones.
   const { optional, buffer } = core.order;
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
