@@ -79,9 +79,14 @@ func (c *Client) GetSponsorByName(ctx context.Context, name string) (*apiv1.Spon
 }
 
 // ListQuotas returns the quotas of the sponsor with the given id at the relays that it shares with another sponsor.
-func (c *Client) ListQuotas(ctx context.Context, id SponsorID) ([]*apiv1.Quota, error) {
-	response, err := callAgreed(ctx, c, service.ListQuotas, &apiv1.ListQuotasRequest{SponsorId: uint32(id)})
-	return response.GetQuotas(), err
+func (c *Client) ListQuotas(ctx context.Context, id SponsorID) (quotas []*apiv1.Quota, err error) {
+	for request := (&apiv1.ListQuotasRequest{SponsorId: uint32(id)}); ; {
+		page, err := callAgreed(ctx, c, service.ListQuotas, request)
+		if quotas = append(quotas, page.GetQuotas()...); page.GetNextRelayId() <= request.FirstRelayId {
+			return quotas, err
+		}
+		request.FirstRelayId = page.NextRelayId
+	}
 }
 
 // GetKeyEscrow returns the ciphertexts that the sponsor with the given id and its issuers have stored.

@@ -27,5 +27,6 @@ An independent review of the design found both.
 
 ## Costs
 
-- With several sponsors a query visits every position, and each counter sends one every `T/20`.
+- With several sponsors each counter visits every position every `T/20`, in pages of 20,000. One answer for all relays blocked the ledger for 48 ms at full scale.
+- An issuer that restarts while the ledger is down assumes that it has its relays alone.
 - The ledger does not count released tickets, which a holder may go on using for up to `3T`.

@@ -1799,6 +1799,7 @@ func (x *GetAuditTargetRequest) GetRelayId() uint32 {
 type ListQuotasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SponsorId     uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	FirstRelayId  uint32                 `protobuf:"varint,2,opt,name=first_relay_id,json=firstRelayId,proto3" json:"first_relay_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1840,10 +1841,19 @@ func (x *ListQuotasRequest) GetSponsorId() uint32 {
 	return 0
 }
 
+func (x *ListQuotasRequest) GetFirstRelayId() uint32 {
+	if x != nil {
+		return x.FirstRelayId
+	}
+	return 0
+}
+
 type ListQuotasResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The relays that the sponsor shares with another. At any other its quota is 75% of the capacity.
-	Quotas        []*Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Quotas []*Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// The first_relay_id of the next page, or 0 after the last.
+	NextRelayId   uint32 `protobuf:"varint,2,opt,name=next_relay_id,json=nextRelayId,proto3" json:"next_relay_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1883,6 +1893,13 @@ func (x *ListQuotasResponse) GetQuotas() []*Quota {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *ListQuotasResponse) GetNextRelayId() uint32 {
+	if x != nil {
+		return x.NextRelayId
+	}
+	return 0
 }
 
 // Quota is the number of a sponsor's subscriptions for which a relay is liable.
@@ -4610,12 +4627,14 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\vtotal_count\x18\x03 \x01(\rR\n" +
 	"totalCount\"2\n" +
 	"\x15GetAuditTargetRequest\x12\x19\n" +
-	"\brelay_id\x18\x01 \x01(\rR\arelayId\"2\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\"X\n" +
 	"\x11ListQuotasRequest\x12\x1d\n" +
 	"\n" +
-	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"B\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12$\n" +
+	"\x0efirst_relay_id\x18\x02 \x01(\rR\ffirstRelayId\"f\n" +
 	"\x12ListQuotasResponse\x12,\n" +
-	"\x06quotas\x18\x01 \x03(\v2\x14.streamjury.v1.QuotaR\x06quotas\"]\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x14.streamjury.v1.QuotaR\x06quotas\x12\"\n" +
+	"\rnext_relay_id\x18\x02 \x01(\rR\vnextRelayId\"]\n" +
 	"\x05Quota\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12#\n" +

@@ -660,6 +660,7 @@ func (m *ListQuotasRequest) CloneVT() *ListQuotasRequest {
 	}
 	r := new(ListQuotasRequest)
 	r.SponsorId = m.SponsorId
+	r.FirstRelayId = m.FirstRelayId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -676,6 +677,7 @@ func (m *ListQuotasResponse) CloneVT() *ListQuotasResponse {
 		return (*ListQuotasResponse)(nil)
 	}
 	r := new(ListQuotasResponse)
+	r.NextRelayId = m.NextRelayId
 	if rhs := m.Quotas; rhs != nil {
 		tmpContainer := make([]*Quota, len(rhs))
 		for k, v := range rhs {
@@ -2564,6 +2566,9 @@ func (this *ListQuotasRequest) EqualVT(that *ListQuotasRequest) bool {
 	if this.SponsorId != that.SponsorId {
 		return false
 	}
+	if this.FirstRelayId != that.FirstRelayId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2596,6 +2601,9 @@ func (this *ListQuotasResponse) EqualVT(that *ListQuotasResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.NextRelayId != that.NextRelayId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5563,6 +5571,11 @@ func (m *ListQuotasRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstRelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRelayId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.SponsorId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SponsorId))
 		i--
@@ -5600,6 +5613,11 @@ func (m *ListQuotasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextRelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRelayId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Quotas) > 0 {
 		for iNdEx := len(m.Quotas) - 1; iNdEx >= 0; iNdEx-- {
@@ -8754,6 +8772,9 @@ func (m *ListQuotasRequest) SizeVT() (n int) {
 	if m.SponsorId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SponsorId))
 	}
+	if m.FirstRelayId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstRelayId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8769,6 +8790,9 @@ func (m *ListQuotasResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NextRelayId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRelayId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13176,6 +13200,25 @@ func (m *ListQuotasRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRelayId", wireType)
+			}
+			m.FirstRelayId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRelayId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13261,6 +13304,25 @@ func (m *ListQuotasResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRelayId", wireType)
+			}
+			m.NextRelayId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRelayId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -169,7 +169,6 @@ type LedgerServiceClient interface {
 	GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error)
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
-	// ListQuotas visits every stream if the network has several sponsors.
 	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
 	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
@@ -875,7 +874,6 @@ type LedgerServiceHandler interface {
 	GetRunLogs(context.Context, *v1.GetRunLogsRequest) (*v1.GetRunLogsResponse, error)
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
-	// ListQuotas visits every stream if the network has several sponsors.
 	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
 	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)

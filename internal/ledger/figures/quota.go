@@ -2,7 +2,6 @@ package figures
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 
 // sponsorUsage sums one sponsor's positions at one relay.
 type sponsorUsage struct {
-	sponsor protocol.SponsorID
-	pay     float64
+	sponsorID uint32
+	pay       float64
 	// demandCount has all reported ticket holders, and heldCount the covered ones.
 	demandCount, heldCount float64
 	confirmedAtMs          int64
@@ -24,22 +23,26 @@ type sponsorUsage struct {
 	shareCount, targetCount, quota float64
 }
 
-// ListQuotas returns the quotas of sponsor at the relays that it shares with another sponsor.
-func ListQuotas(ledger *state.State, sponsor protocol.SponsorID) *apiv1.ListQuotasResponse {
-	response, epochLength := new(apiv1.ListQuotasResponse), protocol.GetEpochLength(ledger.GetParameters())
+// maxPagePositions bounds the time for which one page of quotas delays the ledger to a few milliseconds.
+const maxPagePositions = 20_000
+
+// ListQuotas returns the quotas of a sponsor at the next relays that it shares with another sponsor.
+func ListQuotas(ledger *state.State, request *apiv1.ListQuotasRequest) *apiv1.ListQuotasResponse {
+	response, epochLength, positionCount := new(apiv1.ListQuotasResponse), protocol.GetEpochLength(ledger.GetParameters()), 0
 	if ledger.GetSponsorCount() < 2 {
 		return response
 	}
-	usagesByRelay := sumUsages(ledger)
-	for _, relay := range slices.Sorted(maps.Keys(usagesByRelay)) {
-		usages := usagesByRelay[relay]
-		index := slices.IndexFunc(usages, func(usage *sponsorUsage) bool { return usage.sponsor == sponsor })
-		if index < 0 || len(usages) == 1 {
-			continue
+	for relay := range ledger.IterateRelayIDs(uint64(request.GetFirstRelayId())) {
+		if positionCount >= maxPagePositions {
+			response.NextRelayId = uint32(relay)
+			break
 		}
-		own := usages[index]
-		divideQuota(usages, float64(rules.GetCoveredCapacity(ledger.GetRelay(relay).GetCapacity())), ledger.GetTime(), epochLength)
-		response.Quotas = append(response.Quotas, &apiv1.Quota{RelayId: uint32(relay), Count: roundDown(own.quota), OfflineCount: roundDown(min(own.quota, own.shareCount))})
+		usages, count := sumUsages(ledger, relay)
+		positionCount += 1 + count
+		if own := findUsage(usages, request.GetSponsorId()); own != nil && len(usages) > 1 {
+			divideQuota(usages, float64(rules.GetCoveredCapacity(ledger.GetRelay(relay).GetCapacity())), ledger.GetTime(), epochLength)
+			response.Quotas = append(response.Quotas, &apiv1.Quota{RelayId: uint32(relay), Count: roundDown(own.quota), OfflineCount: roundDown(min(own.quota, own.shareCount))})
+		}
 	}
 	return response
 }
@@ -47,31 +50,30 @@ func ListQuotas(ledger *state.State, sponsor protocol.SponsorID) *apiv1.ListQuot
 // roundDown gives a count that is an integer but for rounding errors the same result on every processor.
 func roundDown(count float64) uint32 { return uint32(count + 1e-3) }
 
-func sumUsages(ledger *state.State) map[protocol.RelayID][]*sponsorUsage {
-	usagesByRelay := map[protocol.RelayID][]*sponsorUsage{}
-	for sponsor := protocol.SponsorID(1); int(sponsor) <= ledger.GetSponsorCount(); sponsor++ {
-		for _, id := range ledger.GetStreamIDsOfSponsor(sponsor) {
-			stream := ledger.ObserveStream(id)
-			record, bestEffortCount := stream.Record, float64(stream.Record.GetUnweightedSubscriberCount())
-			for _, count := range record.GetUnweightedCoveredCounts() {
-				bestEffortCount -= float64(count)
-			}
-			for position, relay := range record.GetRelayIds() {
-				usages, positionCount := usagesByRelay[protocol.RelayID(relay)], float64(len(record.RelayIds))
-				if relay == 0 {
-					continue
-				} else if len(usages) == 0 || usages[len(usages)-1].sponsor != sponsor {
-					usages = append(usages, &sponsorUsage{sponsor: sponsor})
-					usagesByRelay[protocol.RelayID(relay)] = usages
-				}
-				usage := usages[len(usages)-1]
-				heldCount := float64(protocol.GetPositionCount(record.SubscriberCounts, position)) + float64(protocol.GetPositionCount(record.UnweightedCoveredCounts, position))
-				usage.heldCount, usage.demandCount = usage.heldCount+heldCount, usage.demandCount+heldCount+max(0, bestEffortCount)/positionCount
-				usage.pay, usage.confirmedAtMs = usage.pay+max(1, float64(record.Settings.PayPerEpoch))/positionCount, max(usage.confirmedAtMs, stream.AudienceReportedAtMs)
-			}
-		}
+func findUsage(usages []*sponsorUsage, sponsorID uint32) *sponsorUsage {
+	if index := slices.IndexFunc(usages, func(usage *sponsorUsage) bool { return usage.sponsorID == sponsorID }); index >= 0 {
+		return usages[index]
 	}
-	return usagesByRelay
+	return nil
+}
+
+func sumUsages(ledger *state.State, relay protocol.RelayID) (usages []*sponsorUsage, positionCount int) {
+	for stream, position := range ledger.IteratePositions(relay) {
+		usage := findUsage(usages, stream.SponsorId)
+		if usage == nil {
+			usage = &sponsorUsage{sponsorID: stream.SponsorId, confirmedAtMs: ledger.ObserveStream(protocol.StreamID(stream.Id)).AudienceReportedAtMs}
+			usages = append(usages, usage)
+		}
+		bestEffortCount, relayCount := float64(stream.UnweightedSubscriberCount), float64(len(stream.RelayIds))
+		for _, count := range stream.UnweightedCoveredCounts {
+			bestEffortCount -= float64(count)
+		}
+		heldCount := float64(protocol.GetPositionCount(stream.SubscriberCounts, position)) + float64(protocol.GetPositionCount(stream.UnweightedCoveredCounts, position))
+		usage.heldCount, usage.demandCount = usage.heldCount+heldCount, usage.demandCount+heldCount+max(0, bestEffortCount)/relayCount
+		usage.pay, usage.confirmedAtMs = usage.pay+max(1, float64(stream.Settings.PayPerEpoch))/relayCount, max(usage.confirmedAtMs, stream.AudienceReportedAtMs)
+		positionCount++
+	}
+	return usages, positionCount
 }
 
 // divideQuota sets the quotas of a relay that covers capacity subscriptions, and reorders usages. A sponsor grows toward its

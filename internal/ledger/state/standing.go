@@ -1,6 +1,8 @@
 package state
 
 import (
+	"iter"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -49,6 +51,18 @@ func (s *State) ObserveStream(id protocol.StreamID) StreamObservation {
 		}
 	}
 	return result
+}
+
+// IteratePositions yields each stream of a relay, with its position. The records are shared, as in a StreamObservation.
+func (s *State) IteratePositions(id protocol.RelayID) iter.Seq2[*apiv1.Stream, int] {
+	return func(yield func(*apiv1.Stream, int) bool) {
+		found := lookUp(s.relays, id)
+		for index := 0; found != nil && index < len(found.assignments); index++ {
+			if held := found.assignments[index]; !yield(lookUp(s.streams, held.streamID).Record, int(held.position)) {
+				return
+			}
+		}
+	}
 }
 
 // GetStreamName returns "" for an unknown ID.

@@ -2,6 +2,7 @@ package audience_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func (r *sharedRelays) runTick() {
 		r.ledger.MustSubmit(s.key, &apiv1.ReportAudiences{Audiences: due})
 	}
 	for _, s := range r.sponsors {
-		s.SetQuotas(figures.ListQuotas(r.ledger.State, s.id).GetQuotas(), false)
+		s.SetQuotas(figures.ListQuotas(r.ledger.State, &apiv1.ListQuotasRequest{SponsorId: uint32(s.id)}).GetQuotas(), false)
 	}
 }
 
@@ -122,4 +123,24 @@ func TestQuotaFollowsDemandAndWaitsForAnotherSponsorsTickets(t *testing.T) {
 			require.Equal(t, []int{15, 60}, r.countCovered())
 		})
 	}
+}
+
+func TestQuotaPagesCoverEverySharedRelayOnce(t *testing.T) {
+	r := newSharedRelays(t, 1000, 1000)
+	r.ledger.JoinRelays(25, 100_000)
+	for _, s := range r.sponsors {
+		var orders []*apiv1.StreamOrder
+		for index := range 500 {
+			orders = append(orders, statetest.NewOrder(fmt.Sprint("stream", index), 30, 3000, 10_000))
+			orders[index].Settings.PublisherKey = s.key.Public().Bytes()
+		}
+		r.ledger.MustSubmit(s.key, &apiv1.CreateStreams{Streams: orders})
+	}
+	r.ledger.AdvanceEpochs(1)
+	request := &apiv1.ListQuotasRequest{SponsorId: uint32(r.sponsors[0].id)}
+	first := figures.ListQuotas(r.ledger.State, request)
+	request.FirstRelayId = first.NextRelayId
+	second := figures.ListQuotas(r.ledger.State, request)
+	require.Zero(t, second.NextRelayId)
+	require.Len(t, slices.Concat(first.Quotas, second.Quotas), 30)
 }
