@@ -12,7 +12,7 @@ counts and claims between issuers. A join cost six signatures.
 
 1. A ticket is a hash chain of stages under one signature.
 2. Any issuer signs any stream from the token, the service key and cached terms (`audience.Placer`). One request holds a watchlist.
-3. One issuer counts (`audience.Counter`). It gets sightings afterward, and answers with room and rights. It alone reports audiences and weighs receipts, so claims have one stage.
+3. One issuer counts (`audience.Counter`). It gets ticket events afterward, and answers with room and rights. It alone reports audiences and weighs receipts, so claims have one stage.
 4. A quota limits liability, not admission. Past it a ticket is best effort, and a relay is liable only for its own position.
 
 Deleted: leases on the join path, home issuers, redirects, capacity shares, reserve and separately signed limited tickets, moved subscribers, remote

@@ -1145,11 +1145,11 @@ func (x *AuditTicketBatch) GetTickets() []*Ticket {
 	return nil
 }
 
-type CountSightingsRequest struct {
+type CountTicketEventsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IssuerIndex uint32                 `protobuf:"varint,1,opt,name=issuer_index,json=issuerIndex,proto3" json:"issuer_index,omitempty"`
 	// Oldest first. A repeat has no effect.
-	Sightings []*Sighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	Events []*TicketEvent `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// The response also has the terms of these streams.
 	StreamIds []uint32 `protobuf:"varint,3,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
 	// As in SubmitReceiptRequest.
@@ -1158,20 +1158,20 @@ type CountSightingsRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CountSightingsRequest) Reset() {
-	*x = CountSightingsRequest{}
+func (x *CountTicketEventsRequest) Reset() {
+	*x = CountTicketEventsRequest{}
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CountSightingsRequest) String() string {
+func (x *CountTicketEventsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CountSightingsRequest) ProtoMessage() {}
+func (*CountTicketEventsRequest) ProtoMessage() {}
 
-func (x *CountSightingsRequest) ProtoReflect() protoreflect.Message {
+func (x *CountTicketEventsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1183,41 +1183,41 @@ func (x *CountSightingsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CountSightingsRequest.ProtoReflect.Descriptor instead.
-func (*CountSightingsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CountTicketEventsRequest.ProtoReflect.Descriptor instead.
+func (*CountTicketEventsRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *CountSightingsRequest) GetIssuerIndex() uint32 {
+func (x *CountTicketEventsRequest) GetIssuerIndex() uint32 {
 	if x != nil {
 		return x.IssuerIndex
 	}
 	return 0
 }
 
-func (x *CountSightingsRequest) GetSightings() []*Sighting {
+func (x *CountTicketEventsRequest) GetEvents() []*TicketEvent {
 	if x != nil {
-		return x.Sightings
+		return x.Events
 	}
 	return nil
 }
 
-func (x *CountSightingsRequest) GetStreamIds() []uint32 {
+func (x *CountTicketEventsRequest) GetStreamIds() []uint32 {
 	if x != nil {
 		return x.StreamIds
 	}
 	return nil
 }
 
-func (x *CountSightingsRequest) GetHopCount() uint32 {
+func (x *CountTicketEventsRequest) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
 	}
 	return 0
 }
 
-// Sighting is a grant that an issuer has signed, or a ticket that its holder has released.
-type Sighting struct {
+// TicketEvent is a grant that an issuer has signed, or a ticket that its holder has released.
+type TicketEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	SubscriberKey []byte                 `protobuf:"bytes,2,opt,name=subscriber_key,json=subscriberKey,proto3" json:"subscriber_key,omitempty"`
@@ -1246,20 +1246,20 @@ type Sighting struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Sighting) Reset() {
-	*x = Sighting{}
+func (x *TicketEvent) Reset() {
+	*x = TicketEvent{}
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Sighting) String() string {
+func (x *TicketEvent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Sighting) ProtoMessage() {}
+func (*TicketEvent) ProtoMessage() {}
 
-func (x *Sighting) ProtoReflect() protoreflect.Message {
+func (x *TicketEvent) ProtoReflect() protoreflect.Message {
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1271,118 +1271,118 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
-func (*Sighting) Descriptor() ([]byte, []int) {
+// Deprecated: Use TicketEvent.ProtoReflect.Descriptor instead.
+func (*TicketEvent) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Sighting) GetStreamId() uint32 {
+func (x *TicketEvent) GetStreamId() uint32 {
 	if x != nil {
 		return x.StreamId
 	}
 	return 0
 }
 
-func (x *Sighting) GetSubscriberKey() []byte {
+func (x *TicketEvent) GetSubscriberKey() []byte {
 	if x != nil {
 		return x.SubscriberKey
 	}
 	return nil
 }
 
-func (x *Sighting) GetSlot() uint64 {
+func (x *TicketEvent) GetSlot() uint64 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-func (x *Sighting) GetTimeMs() int64 {
+func (x *TicketEvent) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
 	}
 	return 0
 }
 
-func (x *Sighting) GetExpiresAtMs() int64 {
+func (x *TicketEvent) GetExpiresAtMs() int64 {
 	if x != nil {
 		return x.ExpiresAtMs
 	}
 	return 0
 }
 
-func (x *Sighting) GetIsRelease() bool {
+func (x *TicketEvent) GetIsRelease() bool {
 	if x != nil {
 		return x.IsRelease
 	}
 	return false
 }
 
-func (x *Sighting) GetAccount() uint64 {
+func (x *TicketEvent) GetAccount() uint64 {
 	if x != nil {
 		return x.Account
 	}
 	return 0
 }
 
-func (x *Sighting) GetWithholdingLimit() float64 {
+func (x *TicketEvent) GetWithholdingLimit() float64 {
 	if x != nil {
 		return x.WithholdingLimit
 	}
 	return 0
 }
 
-func (x *Sighting) GetDrawnSlot() uint64 {
+func (x *TicketEvent) GetDrawnSlot() uint64 {
 	if x != nil {
 		return x.DrawnSlot
 	}
 	return 0
 }
 
-func (x *Sighting) GetRelayId() uint32 {
+func (x *TicketEvent) GetRelayId() uint32 {
 	if x != nil {
 		return x.RelayId
 	}
 	return 0
 }
 
-func (x *Sighting) GetWebsocket() bool {
+func (x *TicketEvent) GetWebsocket() bool {
 	if x != nil {
 		return x.Websocket
 	}
 	return false
 }
 
-func (x *Sighting) GetBestEffort() bool {
+func (x *TicketEvent) GetBestEffort() bool {
 	if x != nil {
 		return x.BestEffort
 	}
 	return false
 }
 
-func (x *Sighting) GetAccessMs() int64 {
+func (x *TicketEvent) GetAccessMs() int64 {
 	if x != nil {
 		return x.AccessMs
 	}
 	return 0
 }
 
-func (x *Sighting) GetReceiptRightProbability() float64 {
+func (x *TicketEvent) GetReceiptRightProbability() float64 {
 	if x != nil {
 		return x.ReceiptRightProbability
 	}
 	return 0
 }
 
-func (x *Sighting) GetPreviousTicket() *Ticket {
+func (x *TicketEvent) GetPreviousTicket() *Ticket {
 	if x != nil {
 		return x.PreviousTicket
 	}
 	return nil
 }
 
-// CountSightingsResponse has what an issuer needs of the audiences to sign grants.
-type CountSightingsResponse struct {
+// CountTicketEventsResponse has what an issuer needs of the audiences to sign grants.
+type CountTicketEventsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []*StreamTerms         `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The relays of those streams.
@@ -1393,20 +1393,20 @@ type CountSightingsResponse struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *CountSightingsResponse) Reset() {
-	*x = CountSightingsResponse{}
+func (x *CountTicketEventsResponse) Reset() {
+	*x = CountTicketEventsResponse{}
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CountSightingsResponse) String() string {
+func (x *CountTicketEventsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CountSightingsResponse) ProtoMessage() {}
+func (*CountTicketEventsResponse) ProtoMessage() {}
 
-func (x *CountSightingsResponse) ProtoReflect() protoreflect.Message {
+func (x *CountTicketEventsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_streamjury_v1_issuer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1418,26 +1418,26 @@ func (x *CountSightingsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CountSightingsResponse.ProtoReflect.Descriptor instead.
-func (*CountSightingsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CountTicketEventsResponse.ProtoReflect.Descriptor instead.
+func (*CountTicketEventsResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *CountSightingsResponse) GetStreams() []*StreamTerms {
+func (x *CountTicketEventsResponse) GetStreams() []*StreamTerms {
 	if x != nil {
 		return x.Streams
 	}
 	return nil
 }
 
-func (x *CountSightingsResponse) GetRelays() []*RelayRoom {
+func (x *CountTicketEventsResponse) GetRelays() []*RelayRoom {
 	if x != nil {
 		return x.Relays
 	}
 	return nil
 }
 
-func (x *CountSightingsResponse) GetBlockedAccounts() []*BlockedAccount {
+func (x *CountTicketEventsResponse) GetBlockedAccounts() []*BlockedAccount {
 	if x != nil {
 		return x.BlockedAccounts
 	}
@@ -2185,13 +2185,13 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x10AuditTicketBatch\x120\n" +
 	"\x05route\x18\x01 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12/\n" +
 	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"\xad\x01\n" +
-	"\x15CountSightingsRequest\x12!\n" +
-	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x125\n" +
-	"\tsightings\x18\x02 \x03(\v2\x17.streamjury.v1.SightingR\tsightings\x12\x1d\n" +
+	"\x18CountTicketEventsRequest\x12!\n" +
+	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x122\n" +
+	"\x06events\x18\x02 \x03(\v2\x1a.streamjury.v1.TicketEventR\x06events\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x03 \x03(\rR\tstreamIds\x12\x1b\n" +
-	"\thop_count\x18\x04 \x01(\rR\bhopCount\"\x97\x04\n" +
-	"\bSighting\x12\x1b\n" +
+	"\thop_count\x18\x04 \x01(\rR\bhopCount\"\x9a\x04\n" +
+	"\vTicketEvent\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0esubscriber_key\x18\x02 \x01(\fR\rsubscriberKey\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\x06R\x04slot\x12\x17\n" +
@@ -2210,8 +2210,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"bestEffort\x12\x1b\n" +
 	"\taccess_ms\x18\r \x01(\x03R\baccessMs\x12:\n" +
 	"\x19receipt_right_probability\x18\x0e \x01(\x01R\x17receiptRightProbability\x12>\n" +
-	"\x0fprevious_ticket\x18\x0f \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\"\xca\x01\n" +
-	"\x16CountSightingsResponse\x124\n" +
+	"\x0fprevious_ticket\x18\x0f \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\"\xcd\x01\n" +
+	"\x19CountTicketEventsResponse\x124\n" +
 	"\astreams\x18\x01 \x03(\v2\x1a.streamjury.v1.StreamTermsR\astreams\x120\n" +
 	"\x06relays\x18\x02 \x03(\v2\x18.streamjury.v1.RelayRoomR\x06relays\x12H\n" +
 	"\x10blocked_accounts\x18\x03 \x03(\v2\x1d.streamjury.v1.BlockedAccountR\x0fblockedAccounts\"\x84\x01\n" +
@@ -2264,14 +2264,14 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0eoriginal_epoch\x18\t \x01(\x04R\roriginalEpoch\x12!\n" +
 	"\freceipt_hash\x18\x15 \x01(\x06R\vreceiptHash\x12-\n" +
 	"\x13max_relay_outage_ms\x18\n" +
-	" \x01(\x01R\x10maxRelayOutageMsJ\x04\b\x14\x10\x152\xe6\a\n" +
+	" \x01(\x01R\x10maxRelayOutageMsJ\x04\b\x14\x10\x152\xef\a\n" +
 	"\rIssuerService\x12W\n" +
 	"\fIssueTickets\x12\".streamjury.v1.IssueTicketsRequest\x1a#.streamjury.v1.IssueTicketsResponse\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
 	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
-	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12]\n" +
-	"\x0eCountSightings\x12$.streamjury.v1.CountSightingsRequest\x1a%.streamjury.v1.CountSightingsResponse\x12`\n" +
+	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12f\n" +
+	"\x11CountTicketEvents\x12'.streamjury.v1.CountTicketEventsRequest\x1a(.streamjury.v1.CountTicketEventsResponse\x12`\n" +
 	"\x0fGetIssuerStatus\x12%.streamjury.v1.GetIssuerStatusRequest\x1a&.streamjury.v1.GetIssuerStatusResponse\x12o\n" +
 	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponse\x12f\n" +
 	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponse\x12l\n" +
@@ -2308,9 +2308,9 @@ var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*AuditTicketOrder)(nil),             // 14: streamjury.v1.AuditTicketOrder
 	(*IssueAuditTicketsResponse)(nil),    // 15: streamjury.v1.IssueAuditTicketsResponse
 	(*AuditTicketBatch)(nil),             // 16: streamjury.v1.AuditTicketBatch
-	(*CountSightingsRequest)(nil),        // 17: streamjury.v1.CountSightingsRequest
-	(*Sighting)(nil),                     // 18: streamjury.v1.Sighting
-	(*CountSightingsResponse)(nil),       // 19: streamjury.v1.CountSightingsResponse
+	(*CountTicketEventsRequest)(nil),     // 17: streamjury.v1.CountTicketEventsRequest
+	(*TicketEvent)(nil),                  // 18: streamjury.v1.TicketEvent
+	(*CountTicketEventsResponse)(nil),    // 19: streamjury.v1.CountTicketEventsResponse
 	(*StreamTerms)(nil),                  // 20: streamjury.v1.StreamTerms
 	(*PositionRights)(nil),               // 21: streamjury.v1.PositionRights
 	(*RelayRoom)(nil),                    // 22: streamjury.v1.RelayRoom
@@ -2345,18 +2345,18 @@ var file_streamjury_v1_issuer_proto_depIdxs = []int32{
 	16, // 14: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
 	32, // 15: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
 	31, // 16: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	18, // 17: streamjury.v1.CountSightingsRequest.sightings:type_name -> streamjury.v1.Sighting
-	31, // 18: streamjury.v1.Sighting.previous_ticket:type_name -> streamjury.v1.Ticket
-	20, // 19: streamjury.v1.CountSightingsResponse.streams:type_name -> streamjury.v1.StreamTerms
-	22, // 20: streamjury.v1.CountSightingsResponse.relays:type_name -> streamjury.v1.RelayRoom
-	23, // 21: streamjury.v1.CountSightingsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
+	18, // 17: streamjury.v1.CountTicketEventsRequest.events:type_name -> streamjury.v1.TicketEvent
+	31, // 18: streamjury.v1.TicketEvent.previous_ticket:type_name -> streamjury.v1.Ticket
+	20, // 19: streamjury.v1.CountTicketEventsResponse.streams:type_name -> streamjury.v1.StreamTerms
+	22, // 20: streamjury.v1.CountTicketEventsResponse.relays:type_name -> streamjury.v1.RelayRoom
+	23, // 21: streamjury.v1.CountTicketEventsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
 	21, // 22: streamjury.v1.StreamTerms.positions:type_name -> streamjury.v1.PositionRights
 	0,  // 23: streamjury.v1.IssuerService.IssueTickets:input_type -> streamjury.v1.IssueTicketsRequest
 	3,  // 24: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
 	9,  // 25: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
 	11, // 26: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
 	13, // 27: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	17, // 28: streamjury.v1.IssuerService.CountSightings:input_type -> streamjury.v1.CountSightingsRequest
+	17, // 28: streamjury.v1.IssuerService.CountTicketEvents:input_type -> streamjury.v1.CountTicketEventsRequest
 	24, // 29: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
 	26, // 30: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
 	28, // 31: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
@@ -2366,7 +2366,7 @@ var file_streamjury_v1_issuer_proto_depIdxs = []int32{
 	10, // 35: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
 	12, // 36: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
 	15, // 37: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	19, // 38: streamjury.v1.IssuerService.CountSightings:output_type -> streamjury.v1.CountSightingsResponse
+	19, // 38: streamjury.v1.IssuerService.CountTicketEvents:output_type -> streamjury.v1.CountTicketEventsResponse
 	25, // 39: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
 	27, // 40: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
 	29, // 41: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse

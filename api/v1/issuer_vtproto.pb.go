@@ -432,19 +432,19 @@ func (m *AuditTicketBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CountSightingsRequest) CloneVT() *CountSightingsRequest {
+func (m *CountTicketEventsRequest) CloneVT() *CountTicketEventsRequest {
 	if m == nil {
-		return (*CountSightingsRequest)(nil)
+		return (*CountTicketEventsRequest)(nil)
 	}
-	r := new(CountSightingsRequest)
+	r := new(CountTicketEventsRequest)
 	r.IssuerIndex = m.IssuerIndex
 	r.HopCount = m.HopCount
-	if rhs := m.Sightings; rhs != nil {
-		tmpContainer := make([]*Sighting, len(rhs))
+	if rhs := m.Events; rhs != nil {
+		tmpContainer := make([]*TicketEvent, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Sightings = tmpContainer
+		r.Events = tmpContainer
 	}
 	if rhs := m.StreamIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -458,15 +458,15 @@ func (m *CountSightingsRequest) CloneVT() *CountSightingsRequest {
 	return r
 }
 
-func (m *CountSightingsRequest) CloneMessageVT() proto.Message {
+func (m *CountTicketEventsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Sighting) CloneVT() *Sighting {
+func (m *TicketEvent) CloneVT() *TicketEvent {
 	if m == nil {
-		return (*Sighting)(nil)
+		return (*TicketEvent)(nil)
 	}
-	r := new(Sighting)
+	r := new(TicketEvent)
 	r.StreamId = m.StreamId
 	r.Slot = m.Slot
 	r.TimeMs = m.TimeMs
@@ -493,15 +493,15 @@ func (m *Sighting) CloneVT() *Sighting {
 	return r
 }
 
-func (m *Sighting) CloneMessageVT() proto.Message {
+func (m *TicketEvent) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CountSightingsResponse) CloneVT() *CountSightingsResponse {
+func (m *CountTicketEventsResponse) CloneVT() *CountTicketEventsResponse {
 	if m == nil {
-		return (*CountSightingsResponse)(nil)
+		return (*CountTicketEventsResponse)(nil)
 	}
-	r := new(CountSightingsResponse)
+	r := new(CountTicketEventsResponse)
 	if rhs := m.Streams; rhs != nil {
 		tmpContainer := make([]*StreamTerms, len(rhs))
 		for k, v := range rhs {
@@ -530,7 +530,7 @@ func (m *CountSightingsResponse) CloneVT() *CountSightingsResponse {
 	return r
 }
 
-func (m *CountSightingsResponse) CloneMessageVT() proto.Message {
+func (m *CountTicketEventsResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1327,7 +1327,7 @@ func (this *AuditTicketBatch) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *CountSightingsRequest) EqualVT(that *CountSightingsRequest) bool {
+func (this *CountTicketEventsRequest) EqualVT(that *CountTicketEventsRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1336,17 +1336,17 @@ func (this *CountSightingsRequest) EqualVT(that *CountSightingsRequest) bool {
 	if this.IssuerIndex != that.IssuerIndex {
 		return false
 	}
-	if len(this.Sightings) != len(that.Sightings) {
+	if len(this.Events) != len(that.Events) {
 		return false
 	}
-	for i, vx := range this.Sightings {
-		vy := that.Sightings[i]
+	for i, vx := range this.Events {
+		vy := that.Events[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Sighting{}
+				p = &TicketEvent{}
 			}
 			if q == nil {
-				q = &Sighting{}
+				q = &TicketEvent{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1368,14 +1368,14 @@ func (this *CountSightingsRequest) EqualVT(that *CountSightingsRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *CountSightingsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CountSightingsRequest)
+func (this *CountTicketEventsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CountTicketEventsRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Sighting) EqualVT(that *Sighting) bool {
+func (this *TicketEvent) EqualVT(that *TicketEvent) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1429,14 +1429,14 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Sighting) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Sighting)
+func (this *TicketEvent) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TicketEvent)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *CountSightingsResponse) EqualVT(that *CountSightingsResponse) bool {
+func (this *CountTicketEventsResponse) EqualVT(that *CountTicketEventsResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1496,8 +1496,8 @@ func (this *CountSightingsResponse) EqualVT(that *CountSightingsResponse) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *CountSightingsResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CountSightingsResponse)
+func (this *CountTicketEventsResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CountTicketEventsResponse)
 	if !ok {
 		return false
 	}
@@ -2811,7 +2811,7 @@ func (m *AuditTicketBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CountSightingsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *CountTicketEventsRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2824,12 +2824,12 @@ func (m *CountSightingsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CountSightingsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CountTicketEventsRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CountSightingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CountTicketEventsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2866,9 +2866,9 @@ func (m *CountSightingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.Sightings) > 0 {
-		for iNdEx := len(m.Sightings) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Sightings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Events) > 0 {
+		for iNdEx := len(m.Events) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Events[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2886,7 +2886,7 @@ func (m *CountSightingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	return len(dAtA) - i, nil
 }
 
-func (m *Sighting) MarshalVT() (dAtA []byte, err error) {
+func (m *TicketEvent) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2899,12 +2899,12 @@ func (m *Sighting) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Sighting) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TicketEvent) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TicketEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3021,7 +3021,7 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CountSightingsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *CountTicketEventsResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3034,12 +3034,12 @@ func (m *CountSightingsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CountSightingsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CountTicketEventsResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CountSightingsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CountTicketEventsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4036,7 +4036,7 @@ func (m *AuditTicketBatch) SizeVT() (n int) {
 	return n
 }
 
-func (m *CountSightingsRequest) SizeVT() (n int) {
+func (m *CountTicketEventsRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4045,8 +4045,8 @@ func (m *CountSightingsRequest) SizeVT() (n int) {
 	if m.IssuerIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuerIndex))
 	}
-	if len(m.Sightings) > 0 {
-		for _, e := range m.Sightings {
+	if len(m.Events) > 0 {
+		for _, e := range m.Events {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4065,7 +4065,7 @@ func (m *CountSightingsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *Sighting) SizeVT() (n int) {
+func (m *TicketEvent) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4122,7 +4122,7 @@ func (m *Sighting) SizeVT() (n int) {
 	return n
 }
 
-func (m *CountSightingsResponse) SizeVT() (n int) {
+func (m *CountTicketEventsResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6765,7 +6765,7 @@ func (m *AuditTicketBatch) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CountSightingsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *CountTicketEventsRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6788,10 +6788,10 @@ func (m *CountSightingsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CountSightingsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: CountTicketEventsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CountSightingsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CountTicketEventsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6815,7 +6815,7 @@ func (m *CountSightingsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sightings", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6842,8 +6842,8 @@ func (m *CountSightingsRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sightings = append(m.Sightings, &Sighting{})
-			if err := m.Sightings[len(m.Sightings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Events = append(m.Events, &TicketEvent{})
+			if err := m.Events[len(m.Events)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6964,7 +6964,7 @@ func (m *CountSightingsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Sighting) UnmarshalVT(dAtA []byte) error {
+func (m *TicketEvent) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6987,10 +6987,10 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Sighting: wiretype end group for non-group")
+			return fmt.Errorf("proto: TicketEvent: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Sighting: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TicketEvent: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7292,7 +7292,7 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CountSightingsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *CountTicketEventsResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7315,10 +7315,10 @@ func (m *CountSightingsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CountSightingsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: CountTicketEventsResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CountSightingsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CountTicketEventsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -64,7 +64,7 @@ func (n *testNetwork) cutIssuerDials(ctx context.Context, issuerIndex int, cutsI
 	n.startIssuers(1)
 }
 
-func TestIssuerWithoutTheLedgerPassesSightingsAndReceiptsToOneThatHasIt(t *testing.T) {
+func TestIssuerWithoutTheLedgerPassesTicketEventsAndReceiptsToOneThatHasIt(t *testing.T) {
 	n := startNetwork(t, networkOptions{})
 	ledgerPath, cutLedgerPath := context.WithCancel(n.ctx)
 	defer cutLedgerPath()

@@ -48,9 +48,9 @@ const (
 	// IssuerServiceIssueAuditTicketsProcedure is the fully-qualified name of the IssuerService's
 	// IssueAuditTickets RPC.
 	IssuerServiceIssueAuditTicketsProcedure = "/streamjury.v1.IssuerService/IssueAuditTickets"
-	// IssuerServiceCountSightingsProcedure is the fully-qualified name of the IssuerService's
-	// CountSightings RPC.
-	IssuerServiceCountSightingsProcedure = "/streamjury.v1.IssuerService/CountSightings"
+	// IssuerServiceCountTicketEventsProcedure is the fully-qualified name of the IssuerService's
+	// CountTicketEvents RPC.
+	IssuerServiceCountTicketEventsProcedure = "/streamjury.v1.IssuerService/CountTicketEvents"
 	// IssuerServiceGetIssuerStatusProcedure is the fully-qualified name of the IssuerService's
 	// GetIssuerStatus RPC.
 	IssuerServiceGetIssuerStatusProcedure = "/streamjury.v1.IssuerService/GetIssuerStatus"
@@ -79,9 +79,9 @@ type IssuerServiceClient interface {
 	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
 	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
 	IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error)
-	// CountSightings passes an issuer's grants and releases to the counter, which is the issuer that counts the sponsor's
+	// CountTicketEvents passes an issuer's grants and releases to the counter, which is the issuer that counts the sponsor's
 	// audiences. The client certificate must be the sponsor's service key.
-	CountSightings(context.Context, *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error)
+	CountTicketEvents(context.Context, *v1.CountTicketEventsRequest) (*v1.CountTicketEventsResponse, error)
 	// GetIssuerStatus lets the issuers choose the counter. The client certificate must be the sponsor's service key.
 	GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
@@ -135,10 +135,10 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("IssueAuditTickets")),
 			connect.WithClientOptions(opts...),
 		),
-		countSightings: connect.NewClient[v1.CountSightingsRequest, v1.CountSightingsResponse](
+		countTicketEvents: connect.NewClient[v1.CountTicketEventsRequest, v1.CountTicketEventsResponse](
 			httpClient,
-			baseURL+IssuerServiceCountSightingsProcedure,
-			connect.WithSchema(issuerServiceMethods.ByName("CountSightings")),
+			baseURL+IssuerServiceCountTicketEventsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("CountTicketEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		getIssuerStatus: connect.NewClient[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse](
@@ -175,7 +175,7 @@ type issuerServiceClient struct {
 	releaseTicket        *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
 	submitReceipt        *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
 	issueAuditTickets    *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
-	countSightings       *connect.Client[v1.CountSightingsRequest, v1.CountSightingsResponse]
+	countTicketEvents    *connect.Client[v1.CountTicketEventsRequest, v1.CountTicketEventsResponse]
 	getIssuerStatus      *connect.Client[v1.GetIssuerStatusRequest, v1.GetIssuerStatusResponse]
 	restorePayloadSecret *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
 	getPayloadSecrets    *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
@@ -227,9 +227,9 @@ func (c *issuerServiceClient) IssueAuditTickets(ctx context.Context, req *v1.Iss
 	return nil, err
 }
 
-// CountSightings calls streamjury.v1.IssuerService.CountSightings.
-func (c *issuerServiceClient) CountSightings(ctx context.Context, req *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error) {
-	response, err := c.countSightings.CallUnary(ctx, connect.NewRequest(req))
+// CountTicketEvents calls streamjury.v1.IssuerService.CountTicketEvents.
+func (c *issuerServiceClient) CountTicketEvents(ctx context.Context, req *v1.CountTicketEventsRequest) (*v1.CountTicketEventsResponse, error) {
+	response, err := c.countTicketEvents.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -286,9 +286,9 @@ type IssuerServiceHandler interface {
 	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
 	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
 	IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error)
-	// CountSightings passes an issuer's grants and releases to the counter, which is the issuer that counts the sponsor's
+	// CountTicketEvents passes an issuer's grants and releases to the counter, which is the issuer that counts the sponsor's
 	// audiences. The client certificate must be the sponsor's service key.
-	CountSightings(context.Context, *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error)
+	CountTicketEvents(context.Context, *v1.CountTicketEventsRequest) (*v1.CountTicketEventsResponse, error)
 	// GetIssuerStatus lets the issuers choose the counter. The client certificate must be the sponsor's service key.
 	GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error)
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
@@ -338,10 +338,10 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("IssueAuditTickets")),
 		connect.WithHandlerOptions(opts...),
 	)
-	issuerServiceCountSightingsHandler := connect.NewUnaryHandlerSimple(
-		IssuerServiceCountSightingsProcedure,
-		svc.CountSightings,
-		connect.WithSchema(issuerServiceMethods.ByName("CountSightings")),
+	issuerServiceCountTicketEventsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceCountTicketEventsProcedure,
+		svc.CountTicketEvents,
+		connect.WithSchema(issuerServiceMethods.ByName("CountTicketEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	issuerServiceGetIssuerStatusHandler := connect.NewUnaryHandlerSimple(
@@ -380,8 +380,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceSubmitReceiptHandler.ServeHTTP(w, r)
 		case IssuerServiceIssueAuditTicketsProcedure:
 			issuerServiceIssueAuditTicketsHandler.ServeHTTP(w, r)
-		case IssuerServiceCountSightingsProcedure:
-			issuerServiceCountSightingsHandler.ServeHTTP(w, r)
+		case IssuerServiceCountTicketEventsProcedure:
+			issuerServiceCountTicketEventsHandler.ServeHTTP(w, r)
 		case IssuerServiceGetIssuerStatusProcedure:
 			issuerServiceGetIssuerStatusHandler.ServeHTTP(w, r)
 		case IssuerServiceRestorePayloadSecretProcedure:
@@ -419,8 +419,8 @@ func (UnimplementedIssuerServiceHandler) IssueAuditTickets(context.Context, *v1.
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.IssueAuditTickets is not implemented"))
 }
 
-func (UnimplementedIssuerServiceHandler) CountSightings(context.Context, *v1.CountSightingsRequest) (*v1.CountSightingsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.CountSightings is not implemented"))
+func (UnimplementedIssuerServiceHandler) CountTicketEvents(context.Context, *v1.CountTicketEventsRequest) (*v1.CountTicketEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.CountTicketEvents is not implemented"))
 }
 
 func (UnimplementedIssuerServiceHandler) GetIssuerStatus(context.Context, *v1.GetIssuerStatusRequest) (*v1.GetIssuerStatusResponse, error) {

@@ -1,5 +1,5 @@
 // Package audience has both sides of counting a sponsor's subscribers, and reads no clock. Each issuer places grants with
-// a Placer, which holds no subscription. One issuer's Counter takes the sightings of all grants, and gives the placers
+// a Placer, which holds no subscription. One issuer's Counter takes the ticket events of all grants, and gives the placers
 // their terms, the ledger its audiences, and withholding its loads.
 package audience
 
@@ -92,24 +92,24 @@ func (c *Counter) visitAudiences(visit func(protocol.StreamID, *streamAudience))
 	}
 }
 
-// CountSightings returns the terms of the streams that request names. It ignores a sighting of a stream that is not in routes.
-func (c *Counter) CountSightings(request *apiv1.CountSightingsRequest, routes Routes) *apiv1.CountSightingsResponse {
+// CountTicketEvents returns the terms of the streams that request names. It ignores a ticket event of a stream that is not in routes.
+func (c *Counter) CountTicketEvents(request *apiv1.CountTicketEventsRequest, routes Routes) *apiv1.CountTicketEventsResponse {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	streamIDs, blocked := slices.Clone(request.GetStreamIds()), map[streamAccount]protocol.Timestamp{}
-	for _, sighting := range request.GetSightings() {
-		route := routes[protocol.StreamID(sighting.GetStreamId())]
-		subscriber, err := identity.NewPublicKey(sighting.GetSubscriberKey())
+	for _, event := range request.GetEvents() {
+		route := routes[protocol.StreamID(event.GetStreamId())]
+		subscriber, err := identity.NewPublicKey(event.GetSubscriberKey())
 		if err != nil || len(route.GetRelays()) == 0 || !c.isCounting {
 			continue
 		}
-		if sighting.GetIsRelease() {
-			c.openAudienceLocked(route).countRelease(subscriber, sighting)
+		if event.GetIsRelease() {
+			c.openAudienceLocked(route).countRelease(subscriber, event)
 			continue
 		}
-		streamIDs = append(streamIDs, sighting.GetStreamId())
-		if until := c.countGrantLocked(route, subscriber, sighting); until > 0 {
-			blocked[streamAccount{protocol.StreamID(sighting.GetStreamId()), AccountID(sighting.GetAccount())}] = until
+		streamIDs = append(streamIDs, event.GetStreamId())
+		if until := c.countGrantLocked(route, subscriber, event); until > 0 {
+			blocked[streamAccount{protocol.StreamID(event.GetStreamId()), AccountID(event.GetAccount())}] = until
 		}
 	}
 	slices.Sort(streamIDs)
@@ -121,9 +121,9 @@ func (c *Counter) CountSightings(request *apiv1.CountSightingsRequest, routes Ro
 }
 
 // countGrantLocked returns the time before which the account may start no further subscription of the stream, or 0.
-func (c *Counter) countGrantLocked(route *apiv1.StreamRoute, subscriber identity.PublicKey, sighting *apiv1.Sighting) (blockedUntil protocol.Timestamp) {
-	a, seen := c.openAudienceLocked(route), newSubscription(sighting)
-	held, previous := a.subscriptions[subscriber], sighting.GetPreviousTicket()
+func (c *Counter) countGrantLocked(route *apiv1.StreamRoute, subscriber identity.PublicKey, event *apiv1.TicketEvent) (blockedUntil protocol.Timestamp) {
+	a, seen := c.openAudienceLocked(route), newSubscription(event)
+	held, previous := a.subscriptions[subscriber], event.GetPreviousTicket()
 	switch {
 	case held == nil && c.subscriptionCount >= c.limits.MaxSubscriptions:
 		return 0
@@ -159,13 +159,13 @@ func (c *Counter) countGrantLocked(route *apiv1.StreamRoute, subscriber identity
 	return c.getBlockEnd(holder, seen.seenAt)
 }
 
-func newSubscription(sighting *apiv1.Sighting) *subscription {
-	seenAt, expiresAt := protocol.Timestamp(sighting.GetTimeMs()), protocol.Timestamp(sighting.GetExpiresAtMs())
+func newSubscription(event *apiv1.TicketEvent) *subscription {
+	seenAt, expiresAt := protocol.Timestamp(event.GetTimeMs()), protocol.Timestamp(event.GetExpiresAtMs())
 	return &subscription{
-		slot: protocol.Slot(sighting.GetSlot()), drawnSlot: protocol.Slot(sighting.GetDrawnSlot()), account: AccountID(sighting.GetAccount()),
-		withholdingLimit: sighting.GetWithholdingLimit(), seenAt: seenAt, expiresAt: expiresAt, accessDuration: time.Duration(sighting.GetAccessMs()) * time.Millisecond,
-		isBestEffort: sighting.GetBestEffort(), usesWebSocket: sighting.GetWebsocket(), receiptRightProbability: sighting.GetReceiptRightProbability(),
-		primaries: primaries{primary: protocol.RelayID(sighting.GetRelayId()), primarySince: seenAt, ticketExpiresAt: expiresAt},
+		slot: protocol.Slot(event.GetSlot()), drawnSlot: protocol.Slot(event.GetDrawnSlot()), account: AccountID(event.GetAccount()),
+		withholdingLimit: event.GetWithholdingLimit(), seenAt: seenAt, expiresAt: expiresAt, accessDuration: time.Duration(event.GetAccessMs()) * time.Millisecond,
+		isBestEffort: event.GetBestEffort(), usesWebSocket: event.GetWebsocket(), receiptRightProbability: event.GetReceiptRightProbability(),
+		primaries: primaries{primary: protocol.RelayID(event.GetRelayId()), primarySince: seenAt, ticketExpiresAt: expiresAt},
 	}
 }
 
@@ -186,7 +186,7 @@ func (s *subscription) followTicket(previous *apiv1.Ticket, held *subscription) 
 	}
 }
 
-// inheritState takes the earlier sighting of the same key and account.
+// inheritState takes the earlier ticket event of the same key and account.
 func (s *subscription) inheritState(held *subscription) {
 	s.billedWeight, held.successor = held.billedWeight, s
 	if s.receiptRightProbability == 0 { // A receipt may follow the renewal that ends its right.
@@ -210,13 +210,13 @@ func (c *Counter) getBlockEnd(holder *account, now protocol.Timestamp) protocol.
 }
 
 // countRelease stops counting the holder of a genuine ticket.
-func (a *streamAudience) countRelease(subscriber identity.PublicKey, sighting *apiv1.Sighting) {
-	slot, seenAt := protocol.Slot(sighting.GetSlot()), protocol.Timestamp(sighting.GetTimeMs())
+func (a *streamAudience) countRelease(subscriber identity.PublicKey, event *apiv1.TicketEvent) {
+	slot, seenAt := protocol.Slot(event.GetSlot()), protocol.Timestamp(event.GetTimeMs())
 	if held := a.subscriptions[subscriber]; held != nil {
 		held.seenAt = max(held.seenAt, seenAt)
 		a.releaseSubscription(held)
-	} else if !sighting.GetBestEffort() && a.removeInherited(slot) { // The released subscription makes a repeated release harmless.
-		a.subscriptions[subscriber] = &subscription{slot: slot, seenAt: seenAt, expiresAt: protocol.Timestamp(sighting.GetExpiresAtMs()), isReleased: true}
+	} else if !event.GetBestEffort() && a.removeInherited(slot) { // The released subscription makes a repeated release harmless.
+		a.subscriptions[subscriber] = &subscription{slot: slot, seenAt: seenAt, expiresAt: protocol.Timestamp(event.GetExpiresAtMs()), isReleased: true}
 		a.getPosition(slot).ReleasedCount++
 	}
 }

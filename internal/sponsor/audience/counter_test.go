@@ -61,13 +61,13 @@ func TestSubscriptionCountsOnceAtAnyIssuerUntilItEnds(t *testing.T) {
 	slot, other := moving.Ticket.Slot, s.NewIssuer()
 	s.Now = s.Now.Add(audiencetest.CountedDuration - time.Second)
 	require.EqualValues(t, slot, other.SignGrant(moving).Slot)
-	renewal := other.SendSightings()
+	renewal := other.SendEvents()
 	require.EqualValues(t, 15, countSubscribers(s, 1))
 	s.Now = s.Now.Add(time.Second)
 	require.EqualValues(t, 1, countSubscribers(s, 1))
 	for range 2 {
 		s.Release(moving)
-		s.CountSightings(renewal, s.Routes) // The issuer repeats a request whose answer was lost.
+		s.CountTicketEvents(renewal, s.Routes) // The issuer repeats a request whose answer was lost.
 		require.Zero(t, countSubscribers(s, 1))
 	}
 }
@@ -153,7 +153,7 @@ func TestNewCounterDoesNotInflateAnAudience(t *testing.T) {
 	require.EqualValues(t, 3, countSubscribers(s, 1))
 }
 
-func TestSightingsBeforeTheLedgersCountsAreCountedOnce(t *testing.T) {
+func TestTicketEventsBeforeTheLedgersCountsAreCountedOnce(t *testing.T) {
 	s := audiencetest.NewSponsor(1, 0)
 	subscribers := s.AddSubscribers(15, 1, 0)
 	reported := &apiv1.Stream{Id: 1, SubscriberCounts: getReport(s, 1).SubscriberCounts}

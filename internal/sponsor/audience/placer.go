@@ -43,12 +43,12 @@ func divideRoom(count, issuerCount int) int {
 	return (count + divisor - 1) / divisor
 }
 
-// ApplyTerms takes an answer of the counter. unsent holds this issuer's sightings that the answer does not include.
-func (p *Placer) ApplyTerms(response *apiv1.CountSightingsResponse, unsent []*apiv1.Sighting, issuerCount int) {
+// ApplyTerms takes an answer of the counter. unsent holds this issuer's ticket events that the answer does not include.
+func (p *Placer) ApplyTerms(response *apiv1.CountTicketEventsResponse, unsent []*apiv1.TicketEvent, issuerCount int) {
 	unsentCounts := map[uint32]int{}
-	for _, sighting := range unsent {
-		if !sighting.GetBestEffort() && sighting.GetRelayId() != sighting.GetPreviousTicket().GetRelayId() {
-			unsentCounts[sighting.GetRelayId()]++
+	for _, event := range unsent {
+		if !event.GetBestEffort() && event.GetRelayId() != event.GetPreviousTicket().GetRelayId() {
+			unsentCounts[event.GetRelayId()]++
 		}
 	}
 	p.mutex.Lock()
@@ -95,7 +95,7 @@ type Request struct {
 	ReceiptDraw float64
 	// Previous is a genuine ticket whose holder has signed the request, or nil.
 	Previous *apiv1.Ticket
-	// IsUncounted is true if the grant's sighting cannot reach the counter.
+	// IsUncounted is true if the grant's ticket event cannot reach the counter.
 	IsUncounted bool
 	Now         protocol.Timestamp
 }

@@ -87,7 +87,7 @@ func TestIssuersFillTheQuotaWhicheverOfThemRun(t *testing.T) {
 					}
 				}
 				for _, issuer := range issuers {
-					issuer.SendSightings()
+					issuer.SendEvents()
 				}
 			}
 			counts := countCovered(s, subscribers)
@@ -207,7 +207,7 @@ func TestExpiringTokenDoesNotShortenAuditTickets(t *testing.T) {
 		s.Subscribe(subscriber)
 		require.Equal(t, time.Hour, s.Placer.GetAccessDuration(1))
 		s.RunTick(s.Routes, s.Now)
-		s.SendSightings(1, 2)
+		s.SendEvents(1, 2)
 		require.Equal(t, time.Hour, s.Placer.GetAccessDuration(2), "a stream without subscribers")
 	}
 }

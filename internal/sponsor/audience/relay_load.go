@@ -53,7 +53,7 @@ func (c *Counter) openLoadLocked(relay *apiv1.RelayEndpoint) *RelayLoad {
 	return c.loads[id]
 }
 
-// moveLoadLocked counts seen at its relay until the next tick. held is the sighting that it replaces, or nil.
+// moveLoadLocked counts seen at its relay until the next tick. held is the ticket event that it replaces, or nil.
 func (c *Counter) moveLoadLocked(a *streamAudience, route *apiv1.StreamRoute, held, seen *subscription) {
 	relay := getSlotHolder(route, seen.slot)
 	isCounted := seen.isResumed && held == nil && c.hasInherited

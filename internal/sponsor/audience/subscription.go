@@ -18,7 +18,7 @@ const (
 // AccountID is a keyed hash of a token's subject, or of the subscriber key for public access.
 type AccountID uint64
 
-// subscription is the latest sighting of a subscriber key. It counts until its release or its expiry. Relays accept a
+// subscription is the latest ticket event of a subscriber key. It counts until its release or its expiry. Relays accept a
 // released ticket, so that uses the sponsor's quota until it expires.
 type subscription struct {
 	slot, drawnSlot   protocol.Slot
@@ -92,7 +92,7 @@ type primaryPeriod struct {
 }
 
 // observeTicket takes the expiry of the ticket that the holder shows. Unless that is the latest, a grant did not arrive
-// or was not sighted, and the holder's primary is unknown.
+// or was not counted, and the holder's primary is unknown.
 func (p *primaries) observeTicket(expiresAt protocol.Timestamp) {
 	if expiresAt != p.ticketExpiresAt {
 		p.primary = 0

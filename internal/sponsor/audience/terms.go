@@ -23,8 +23,8 @@ func (c *Counter) SetQuotas(quotas []*apiv1.Quota, isOffline bool) {
 	}
 }
 
-func (c *Counter) listTermsLocked(streamIDs []uint32, routes Routes) *apiv1.CountSightingsResponse {
-	response, isListed := new(apiv1.CountSightingsResponse), map[uint32]bool{0: true}
+func (c *Counter) listTermsLocked(streamIDs []uint32, routes Routes) *apiv1.CountTicketEventsResponse {
+	response, isListed := new(apiv1.CountTicketEventsResponse), map[uint32]bool{0: true}
 	for _, id := range streamIDs {
 		route := routes[protocol.StreamID(id)]
 		if route == nil || !c.isCounting {

@@ -76,7 +76,7 @@ func (i *Issuer) submitAudiences(ctx context.Context, tick int) error {
 			return err
 		}
 		if index := i.findUnheardIssuer(sponsor.GetIssuerHeartbeatsMs()); index >= 0 {
-			return fmt.Errorf("issuer %d reaches the ledger, and has sent this counter no sightings; the issuers must reach one another's issuer_addresses", index)
+			return fmt.Errorf("issuer %d reaches the ledger, and has sent this counter no ticket events; the issuers must reach one another's issuer_addresses", index)
 		}
 	}
 	for batch := range slices.Chunk(due, traffic.MaxReportSize) {

@@ -14,61 +14,61 @@ import (
 )
 
 const (
-	// maxQueuedSightings takes about 20 MB, and covers a change of the counter at 10,000 grants a second.
-	maxQueuedSightings = 1 << 16
-	// maxSentSightings and maxSentStreams keep a request below maxRequestBytes, and its answer below a client's limit.
-	maxSentSightings = 600
-	maxSentStreams   = 500
+	// maxQueuedEvents takes about 20 MB, and covers a change of the counter at 10,000 grants a second.
+	maxQueuedEvents = 1 << 16
+	// maxSentEvents and maxSentStreams keep a request below maxRequestBytes, and its answer below a client's limit.
+	maxSentEvents  = 600
+	maxSentStreams = 500
 	// minSendInterval is the least time between two requests that are not full, and so about the age of the terms in a storm.
 	minSendInterval = 50 * time.Millisecond
 	// resendInterval follows a failed request.
 	resendInterval = 500 * time.Millisecond
 )
 
-// sightingQueue holds the sightings that the counter has not confirmed. It is safe for concurrent use.
-type sightingQueue struct {
-	mutex     sync.Mutex
-	sightings []*apiv1.Sighting
-	// removedCount counts the confirmed sightings. removed, unless it is nil, is closed when that rises.
+// ticket eventQueue holds the ticket events that the counter has not confirmed. It is safe for concurrent use.
+type eventQueue struct {
+	mutex  sync.Mutex
+	events []*apiv1.TicketEvent
+	// removedCount counts the confirmed ticket events. removed, unless it is nil, is closed when that rises.
 	removedCount int
 	removed      chan struct{}
 	// added holds a token while the sender has work.
 	added chan struct{}
 }
 
-func (q *sightingQueue) isFull() bool {
+func (q *eventQueue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.sightings) >= maxQueuedSightings
+	return len(q.events) >= maxQueuedEvents
 }
 
-// addSighting has no limit, because its callers check isFull before they sign.
-func (q *sightingQueue) addSighting(sighting *apiv1.Sighting) {
+// addEvent has no limit, because its callers check isFull before they sign.
+func (q *eventQueue) addEvent(event *apiv1.TicketEvent) {
 	q.mutex.Lock()
-	q.sightings = append(q.sightings, sighting)
+	q.events = append(q.events, event)
 	q.mutex.Unlock()
 	notify(q.added)
 }
 
-// removeSightings removes the oldest count, and returns the rest, which the caller must not modify.
-func (q *sightingQueue) removeSightings(count int) []*apiv1.Sighting {
+// removeEvents removes the oldest count, and returns the rest, which the caller must not modify.
+func (q *eventQueue) removeEvents(count int) []*apiv1.TicketEvent {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.sightings = q.sightings[count:]; len(q.sightings) == 0 {
-		q.sightings = nil
+	if q.events = q.events[count:]; len(q.events) == 0 {
+		q.events = nil
 	}
 	if q.removedCount += count; q.removed != nil && count > 0 {
 		close(q.removed)
 		q.removed = nil
 	}
-	return slices.Clip(q.sightings)
+	return slices.Clip(q.events)
 }
 
-// waitUntilConfirmed returns once the counter has the sightings that are queued now, or ctx has ended.
-func (q *sightingQueue) waitUntilConfirmed(ctx context.Context) {
+// waitUntilConfirmed returns once the counter has the ticket events that are queued now, or ctx has ended.
+func (q *eventQueue) waitUntilConfirmed(ctx context.Context) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for lastCount := q.removedCount + len(q.sightings); q.removedCount < lastCount && ctx.Err() == nil; q.mutex.Lock() {
+	for lastCount := q.removedCount + len(q.events); q.removedCount < lastCount && ctx.Err() == nil; q.mutex.Lock() {
 		q.removed = cmp.Or(q.removed, make(chan struct{}))
 		removed := q.removed
 		q.mutex.Unlock()
@@ -86,37 +86,37 @@ func notify(signal chan<- struct{}) {
 	}
 }
 
-// sendSightings passes the queue to the counter, and its terms to the placer, until ctx ends. It asks for the terms of
+// sendEvents passes the queue to the counter, and its terms to the placer, until ctx ends. It asks for the terms of
 // every stream at each change of the counter and every traffic.ReadTicks, and sends a request at least once a tick.
-func (i *Issuer) sendSightings(ctx context.Context) {
+func (i *Issuer) sendEvents(ctx context.Context) {
 	var dueStreams []uint32
 	var listedAt time.Time
 	var listedCounter *counterChoice
 	tickInterval := traffic.GetTickInterval(i.epochLength)
 	for ctx.Err() == nil {
-		routes, counter, queued := i.getRoutes(), i.election.counter.Load(), i.sightings.removeSightings(0)
+		routes, counter, queued := i.getRoutes(), i.election.counter.Load(), i.events.removeEvents(0)
 		if len(dueStreams) == 0 && (counter != listedCounter || time.Since(listedAt) >= traffic.ReadTicks*tickInterval) {
 			for stream := range maps.Keys(routes.Routes) {
 				dueStreams = append(dueStreams, uint32(stream))
 			}
 			listedAt, listedCounter = time.Now(), counter
 		}
-		request := &apiv1.CountSightingsRequest{
-			IssuerIndex: uint32(i.config.ShardIndex), Sightings: queued[:min(len(queued), maxSentSightings)], StreamIds: dueStreams[:min(len(dueStreams), maxSentStreams)],
+		request := &apiv1.CountTicketEventsRequest{
+			IssuerIndex: uint32(i.config.ShardIndex), Events: queued[:min(len(queued), maxSentEvents)], StreamIds: dueStreams[:min(len(dueStreams), maxSentStreams)],
 		}
-		response, err := i.passSightings(ctx, request)
+		response, err := i.passEvents(ctx, request)
 		if err != nil {
-			i.config.Logger.Debug("the counter has not taken the sightings; they are sent again", "error", err)
+			i.config.Logger.Debug("the counter has not taken the ticket events; they are sent again", "error", err)
 			_ = retry.Sleep(ctx, resendInterval)
 			continue
 		}
-		queued, dueStreams = i.sightings.removeSightings(len(request.Sightings)), dueStreams[len(request.StreamIds):]
-		if i.placer.ApplyTerms(response, queued, len(routes.getIssuerAddresses())); len(queued) >= maxSentSightings {
+		queued, dueStreams = i.events.removeEvents(len(request.Events)), dueStreams[len(request.StreamIds):]
+		if i.placer.ApplyTerms(response, queued, len(routes.getIssuerAddresses())); len(queued) >= maxSentEvents {
 			continue
 		}
 		if _ = retry.Sleep(ctx, minSendInterval); len(queued)+len(dueStreams) == 0 {
 			select {
-			case <-i.sightings.added:
+			case <-i.events.added:
 			case <-time.After(tickInterval):
 			case <-ctx.Done():
 			}

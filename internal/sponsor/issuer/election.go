@@ -38,7 +38,7 @@ type election struct {
 	due chan struct{}
 	// connectedAt is when the issuer last saw that it has the ledger, or nil.
 	connectedAt atomic.Pointer[time.Time]
-	// heardAt maps an issuer's index to the protocol.Timestamp of its last sightings.
+	// heardAt maps an issuer's index to the protocol.Timestamp of its last ticket events.
 	heardAt sync.Map
 }
 
@@ -80,7 +80,7 @@ func (i *Issuer) electCounter(ctx context.Context) {
 	}
 	i.counter.SetCounting(address == "", i.getTime())
 	i.election.counter.Store(&counterChoice{address, i.getTime()})
-	if notify(i.sightings.added); address == "" {
+	if notify(i.events.added); address == "" {
 		i.config.Logger.Info("this issuer counts the sponsor's audiences")
 	} else {
 		i.config.Logger.Info("another issuer counts the sponsor's audiences", "address", address)
@@ -140,18 +140,18 @@ func callCounter[Request, Response any](ctx context.Context, i *Issuer, request 
 	return response, nil
 }
 
-// CountSightings implements the RPC of that name.
-func (i *Issuer) CountSightings(ctx context.Context, request *apiv1.CountSightingsRequest) (*apiv1.CountSightingsResponse, error) {
+// CountTicketEvents implements the RPC of that name.
+func (i *Issuer) CountTicketEvents(ctx context.Context, request *apiv1.CountTicketEventsRequest) (*apiv1.CountTicketEventsResponse, error) {
 	if err := i.authenticatePeer(ctx); err != nil {
 		return nil, err
 	}
-	return i.passSightings(ctx, request)
+	return i.passEvents(ctx, request)
 }
 
-func (i *Issuer) passSightings(ctx context.Context, request *apiv1.CountSightingsRequest) (*apiv1.CountSightingsResponse, error) {
-	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.CountSightings, func() (*apiv1.CountSightingsResponse, error) {
+func (i *Issuer) passEvents(ctx context.Context, request *apiv1.CountTicketEventsRequest) (*apiv1.CountTicketEventsResponse, error) {
+	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.CountTicketEvents, func() (*apiv1.CountTicketEventsResponse, error) {
 		i.election.heardAt.Store(int(request.GetIssuerIndex()), i.getTime())
-		return i.counter.CountSightings(request, i.getRoutes().Routes), nil
+		return i.counter.CountTicketEvents(request, i.getRoutes().Routes), nil
 	})
 }
 

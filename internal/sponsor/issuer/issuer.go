@@ -89,9 +89,9 @@ type Issuer struct {
 	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
 	tickets      *prometheus.CounterVec
 
-	sightings sightingQueue
-	election  election
-	listings  *listingSchedule
+	events   eventQueue
+	election election
+	listings *listingSchedule
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
@@ -121,8 +121,8 @@ func New(config Config) (*Issuer, error) {
 		claims: claims.NewStore(claims.Config{
 			Parameters: config.Ledger.Genesis().GetParameters(), MaxReceipts: config.MaxTickets, Path: config.ClaimFile, IssuerIndex: config.ShardIndex, Logger: config.Logger,
 		}),
-		listings:  newListingSchedule(),
-		sightings: sightingQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
+		listings: newListingSchedule(),
+		events:   eventQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused.",
 		}, []string{"outcome"}),
@@ -161,7 +161,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	defer close(submissionTicks)
 	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
 	tasks.Go(func() { i.followCounter(ctx) })
-	tasks.Go(func() { i.sendSightings(ctx) })
+	tasks.Go(func() { i.sendEvents(ctx) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
 	tasks.Go(func() { i.followQuotas(ctx) })
 	for range traffic.IterateTicks(ctx, i.epochLength) {

@@ -136,7 +136,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	// The runtime's generator (ChaCha8, seeded by the operating system) is unpredictable.
 	placed := audience.Request{
 		Route: route, Account: account, IsBilled: claims.WithholdingLimit > 0, UsesWebSocket: request.GetWebsocket(), KeyedSlot: keyedSlot, Random: rand.Uint64(),
-		Previous: i.findProvenTicket(request, stream, route, subscriber), IsUncounted: i.sightings.isFull(), Now: now,
+		Previous: i.findProvenTicket(request, stream, route, subscriber), IsUncounted: i.events.isFull(), Now: now,
 		ReceiptDraw: i.hasher.drawReceiptRight(account, now),
 	}
 	placement := i.placer.PlaceGrant(placed)
@@ -156,7 +156,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	}
 	i.signGrant(grant, request, stream, terms, reportDraw < placement.ReportProbability)
 	if !placed.IsUncounted {
-		i.sightings.addSighting(audience.NewSighting(placed, placement, terms, claims.WithholdingLimit))
+		i.events.addEvent(audience.NewTicketEvent(placed, placement, terms, claims.WithholdingLimit))
 	}
 	return grant, nil
 }
@@ -243,8 +243,8 @@ func (i *Issuer) ReleaseTicket(_ context.Context, request *apiv1.ReleaseTicketRe
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	if !i.sightings.isFull() { // Otherwise the ticket's expiry ends the count.
-		i.sightings.addSighting(audience.NewRelease(request.GetTicket(), i.getTime()))
+	if !i.events.isFull() { // Otherwise the ticket's expiry ends the count.
+		i.events.addEvent(audience.NewRelease(request.GetTicket(), i.getTime()))
 	}
 	return &apiv1.ReleaseTicketResponse{}, nil
 }

@@ -32,10 +32,10 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 	if i.getRoutes().revocations.list.IsTicketRevoked(subscriber, receipt.GetTicket().GetRevocationTag(), 0, i.getTime()) {
 		return nil, connect.NewError(connect.CodePermissionDenied, errRevoked)
 	}
-	if request.GetHopCount() == 0 { // The receipt must not overtake the sighting of its ticket.
+	if request.GetHopCount() == 0 { // The receipt must not overtake the event of its ticket.
 		waitContext, cancel := context.WithTimeout(ctx, 2*resendInterval)
 		defer cancel()
-		i.sightings.waitUntilConfirmed(waitContext)
+		i.events.waitUntilConfirmed(waitContext)
 	}
 	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.SubmitReceipt, func() (*apiv1.SubmitReceiptResponse, error) {
 		err := i.storeReceipt(receipt, subscriber, route)

@@ -31,11 +31,11 @@ type Sponsor struct {
 	random          *rand.Rand
 }
 
-// Issuer is a placer with its queue of sightings.
+// Issuer is a placer with its queue of ticket events.
 type Issuer struct {
 	Placer  *audience.Placer
 	sponsor *Sponsor
-	queue   []*apiv1.Sighting
+	queue   []*apiv1.TicketEvent
 }
 
 // NewSponsor returns a sponsor whose counter has started on an empty ledger.
@@ -98,7 +98,7 @@ func (s *Sponsor) AddSubscribers(count int, stream protocol.StreamID, withholdin
 	return added
 }
 
-// SignGrant queues the sighting of a join or a renewal.
+// SignGrant queues the ticket event of a join or a renewal.
 func (i *Issuer) SignGrant(subscriber *Subscriber) audience.Placement {
 	s := i.sponsor
 	request := audience.Request{
@@ -108,7 +108,7 @@ func (i *Issuer) SignGrant(subscriber *Subscriber) audience.Placement {
 	placement := i.Placer.PlaceGrant(request)
 	if placement.BlockedUntil == 0 {
 		terms := ticket.Terms{Subscriber: subscriber.Key, Expiry: s.Now.Add(subscriber.Lifetime), LongExpiry: s.Now.Add(subscriber.AccessDuration)}
-		i.queue = append(i.queue, audience.NewSighting(request, placement, terms, subscriber.WithholdingLimit))
+		i.queue = append(i.queue, audience.NewTicketEvent(request, placement, terms, subscriber.WithholdingLimit))
 		subscriber.Ticket = &apiv1.Ticket{
 			StreamId: uint32(subscriber.Stream), SubscriberKey: subscriber.Key.Bytes(), Slot: uint64(placement.Slot), RelayId: uint32(placement.Holder),
 			ExpiresAtMs: int64(terms.Expiry), BestEffort: placement.IsBestEffort,
@@ -117,25 +117,25 @@ func (i *Issuer) SignGrant(subscriber *Subscriber) audience.Placement {
 	return placement
 }
 
-// SendSightings exchanges the queue for the terms of its streams and of streams. It returns the request.
-func (i *Issuer) SendSightings(streams ...uint32) *apiv1.CountSightingsRequest {
-	s, request := i.sponsor, &apiv1.CountSightingsRequest{Sightings: i.queue, StreamIds: streams}
-	i.Placer.ApplyTerms(s.CountSightings(request, s.Routes), nil, len(s.Routes[1].GetIssuerAddresses()))
+// SendEvents exchanges the queue for the terms of its streams and of streams. It returns the request.
+func (i *Issuer) SendEvents(streams ...uint32) *apiv1.CountTicketEventsRequest {
+	s, request := i.sponsor, &apiv1.CountTicketEventsRequest{Events: i.queue, StreamIds: streams}
+	i.Placer.ApplyTerms(s.CountTicketEvents(request, s.Routes), nil, len(s.Routes[1].GetIssuerAddresses()))
 	i.queue = nil
 	return request
 }
 
-// Subscribe is SignGrant with current terms, and a sighting that arrives at once.
+// Subscribe is SignGrant with current terms, and a ticket event that arrives at once.
 func (i *Issuer) Subscribe(subscriber *Subscriber) audience.Placement {
-	i.SendSightings(uint32(subscriber.Stream))
-	defer i.SendSightings()
+	i.SendEvents(uint32(subscriber.Stream))
+	defer i.SendEvents()
 	return i.SignGrant(subscriber)
 }
 
 // Release ends the subscription.
 func (i *Issuer) Release(subscriber *Subscriber) {
 	i.queue = append(i.queue, audience.NewRelease(subscriber.Ticket, i.sponsor.Now))
-	i.SendSightings()
+	i.SendEvents()
 }
 
 // ChangeRoute replaces the route of stream with a changed copy.
