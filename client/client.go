@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -63,6 +64,8 @@ type Client struct {
 	config    Config
 	networkID NetworkID
 	nodes     *nodePool
+	// submissionCount counts the running calls that submit a transaction.
+	submissionCount atomic.Int32
 	// additionQueries limits learnAddedMembers.
 	additionQueries *rate.Limiter
 	// lifetime ends at Close.

@@ -10,15 +10,15 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
-// Submit signs body with signer and returns once the transaction is synced on a majority and applied. It is
-// Sign followed by SubmitSigned. A repeat with the same RequestId returns the first result, also when signer can no longer
-// pay a fee.
+// Submit signs body with signer and returns once the transaction is synced on a majority and applied. It acts like
+// Sign followed by SubmitSigned, but concurrent calls also share one signature, which more than doubles the ledger's
+// throughput. A repeat with the same RequestId returns the first result, also when signer can no longer pay a fee.
 func (c *Client) Submit(ctx context.Context, signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Acknowledgement, error) {
-	signed, err := c.Sign(signer, body)
+	encoded, err := c.encodeBody(signer, body)
 	if err != nil {
 		return nil, err
 	}
-	acknowledgement, err := c.SubmitSigned(ctx, signed)
+	acknowledgement, err := c.submitConfirmed(ctx, outgoingTransaction{signer: signer, body: encoded})
 	if len(body.RequestId) == 0 || GetRejectionCode(err) != transaction.FeeUnpaid {
 		return acknowledgement, err
 	}
@@ -34,6 +34,14 @@ func (c *Client) Submit(ctx context.Context, signer PrivateKey, body *apiv1.Tran
 // Sign signs body without modifying it. An empty RequestId becomes a random one, and an ExpiresAtMs of 0 becomes
 // two minutes from now. Keep the result to repeat the same request later, for example after a restart.
 func (c *Client) Sign(signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Transaction, error) {
+	encoded, err := c.encodeBody(signer, body)
+	if err != nil {
+		return nil, err
+	}
+	return transaction.SignEncoded(signer, c.networkID, encoded), nil
+}
+
+func (c *Client) encodeBody(signer PrivateKey, body *apiv1.TransactionBody) ([]byte, error) {
 	if signer.IsZero() || body.GetAction() == nil {
 		return nil, fmt.Errorf("%w: a transaction needs a signer and an action", ErrInvalidRequest)
 	}
@@ -44,23 +52,29 @@ func (c *Client) Sign(signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Tr
 	if complete.ExpiresAtMs == 0 {
 		complete.ExpiresAtMs = c.config.Now().Add(transaction.DefaultLifetime).UnixMilli()
 	}
-	return transaction.Sign(signer, c.networkID, complete), nil
+	return complete.MarshalVT()
 }
 
 // SubmitSigned returns once signed is synced on a majority and applied, as two members confirm. A refusal is a *RejectionError. After
 // ErrUnavailable the transaction may or may not be applied; submitting it again before it expires is safe and
 // returns the first result. Concurrent calls share requests, so many goroutines give a high throughput.
 func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*apiv1.Acknowledgement, error) {
-	size := signed.SizeVT()
+	return c.submitConfirmed(ctx, outgoingTransaction{signed: signed})
+}
+
+func (c *Client) submitConfirmed(ctx context.Context, outgoing outgoingTransaction) (*apiv1.Acknowledgement, error) {
+	size := outgoing.getSize()
 	if size+batchFramingBytes > rpc.MaxRequestBytes {
 		return nil, transaction.Reject(transaction.LimitExceeded, "transaction has %d bytes, limit of its body is %d", size, transaction.MaxBodySize)
 	}
+	c.submissionCount.Add(1)
+	defer c.submissionCount.Add(-1)
 	var acknowledgement *apiv1.Acknowledgement
 	var wasResent, hasPendingCopy bool
 	err := c.retry(ctx, func(current *attempt) error {
 		wasResent = current.failureCount > 0
-		request := &submission{transaction: signed, size: size, timeout: current.timeout}
-		answer, err := current.node.submit(ctx, c.lifetime, request)
+		request := &submission{outgoingTransaction: outgoing, size: size, timeout: current.timeout}
+		answer, err := c.submitToNode(ctx, current.node, request)
 		if err != nil {
 			hasPendingCopy = hasPendingCopy || request.wasSent.Load()
 			return err

@@ -2,34 +2,54 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 const (
-	// Transactions that arrive while maxPartialBatches are in flight wait and share the next request, so batching adds
-	// no delay under light load.
-	maxPartialBatches = 2
-	// fullBatchSize is large enough to amortize a request and a batch verification. Larger batches would move through
+	// A batch leaves when it is full, or holds one in pipelineDepth of the client's running submissions. So a lone caller never
+	// waits, and callers that one response has released together also return together.
+	pipelineDepth = 2
+	// maxBatchDelay bounds the wait for them.
+	maxBatchDelay = time.Millisecond
+	// fullBatchSize is large enough to amortize a request and a signature. Larger batches would move through
 	// the node's stages one after another instead of overlapping (journal/ledger-throughput.md).
-	fullBatchSize = 64
-	// maxFullBatches sustains 100,000 transactions a second at a round trip of 40 ms.
-	maxFullBatches = 64
+	fullBatchSize = transaction.MaxGroupSize
+	// maxBatchesInFlight sustains 100,000 transactions a second at a round trip of 40 ms.
+	maxBatchesInFlight = 64
 	// batchFramingBytes bounds the tag and length that precede one transaction in a request.
 	batchFramingBytes = 8
 )
 
+// outgoingTransaction is either signed, or has a signer and an encoded body until its batch is known.
+type outgoingTransaction struct {
+	signed *apiv1.Transaction
+	signer PrivateKey
+	body   []byte
+}
+
+func (t outgoingTransaction) getSize() int {
+	if t.signer.IsZero() {
+		return t.signed.SizeVT()
+	}
+	return len(t.body) + transaction.EnvelopeSize + binary.MaxVarintLen32
+}
+
 // submission is one caller's attempt to submit one transaction.
 type submission struct {
-	transaction *apiv1.Transaction
-	size        int
-	timeout     time.Duration
+	outgoingTransaction
+	size    int
+	timeout time.Duration
 	// canceled is closed when the caller has left.
 	canceled <-chan struct{}
 	// done is closed after acknowledgement or err is set.
@@ -45,14 +65,16 @@ type batchSubmitter struct {
 	mutex         sync.Mutex
 	queue         []*submission
 	inFlightCount int
+	// timer is set while the queue waits for further submissions.
+	timer *time.Timer
 }
 
-// submit sends request in the next batch. lifetime bounds the batch, which other callers share.
-func (n *nodeConnection) submit(ctx, lifetime context.Context, request *submission) (*apiv1.Acknowledgement, error) {
+// submitToNode sends request in the next batch. ctx does not bound the batch, which other callers share.
+func (c *Client) submitToNode(ctx context.Context, n *nodeConnection, request *submission) (*apiv1.Acknowledgement, error) {
 	request.canceled, request.done = ctx.Done(), make(chan struct{})
 	n.submitter.mutex.Lock()
 	n.submitter.queue = append(n.submitter.queue, request)
-	n.startBatchesLocked(lifetime)
+	c.startBatchesLocked(n, c.getMinBatchSize())
 	n.submitter.mutex.Unlock()
 	select {
 	case <-request.done:
@@ -62,22 +84,41 @@ func (n *nodeConnection) submit(ctx, lifetime context.Context, request *submissi
 	}
 }
 
-func (n *nodeConnection) startBatchesLocked(lifetime context.Context) {
-	for batch := n.submitter.takeBatchLocked(); len(batch) > 0; batch = n.submitter.takeBatchLocked() {
-		n.submitter.inFlightCount++
-		go n.completeBatch(lifetime, batch)
+// startBatchesLocked sends the queue while it holds at least minSize submissions.
+func (c *Client) startBatchesLocked(n *nodeConnection, minSize int) {
+	s := &n.submitter
+	for len(s.queue) >= minSize && s.inFlightCount < maxBatchesInFlight {
+		if batch := s.takeBatchLocked(); len(batch) > 0 {
+			s.inFlightCount++
+			go c.completeBatch(n, batch)
+		}
+	}
+	if len(s.queue) == 0 && s.timer != nil {
+		s.timer.Stop()
+		s.timer = nil
+	} else if len(s.queue) > 0 && s.inFlightCount < maxBatchesInFlight && s.timer == nil {
+		s.timer = time.AfterFunc(maxBatchDelay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.timer = nil
+			c.startBatchesLocked(n, 1)
+		})
 	}
 }
 
-func (n *nodeConnection) completeBatch(lifetime context.Context, batch []*submission) {
-	acknowledgements, err := n.sendBatch(lifetime, batch)
+func (c *Client) getMinBatchSize() int {
+	return min(1+int(c.submissionCount.Load())/pipelineDepth, fullBatchSize)
+}
+
+func (c *Client) completeBatch(n *nodeConnection, batch []*submission) {
+	acknowledgements, err := c.sendBatch(n, batch)
 	n.submitter.mutex.Lock()
 	n.submitter.inFlightCount--
 	if err != nil && getFinalError(err) == nil {
 		// The queued callers fail over now instead of waiting for a timeout of their own.
 		batch, n.submitter.queue = append(batch, n.submitter.queue...), nil
 	}
-	n.startBatchesLocked(lifetime)
+	c.startBatchesLocked(n, c.getMinBatchSize())
 	n.submitter.mutex.Unlock()
 	for index, request := range batch {
 		if request.err = err; err == nil {
@@ -87,20 +128,27 @@ func (n *nodeConnection) completeBatch(lifetime context.Context, batch []*submis
 	}
 }
 
-func (n *nodeConnection) sendBatch(lifetime context.Context, batch []*submission) ([]*apiv1.Acknowledgement, error) {
-	request := &apiv1.SubmitRequest{Transactions: make([]*apiv1.Transaction, len(batch))}
+func (c *Client) sendBatch(n *nodeConnection, batch []*submission) ([]*apiv1.Acknowledgement, error) {
 	var timeout time.Duration
-	for index, element := range batch {
-		request.Transactions[index], timeout = element.transaction, max(timeout, element.timeout)
+	for _, element := range batch {
+		timeout = max(timeout, element.timeout)
 	}
-	ctx, cancel := context.WithTimeout(lifetime, timeout)
+	ctx, cancel := context.WithTimeout(c.lifetime, timeout)
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 		for _, element := range batch {
 			element.wasSent.Store(true)
 		}
 	}})
-	response, err := n.getService().Submit(ctx, request)
+	var response *apiv1.SubmitResponse
+	var err error
+	group := c.signGroup(batch)
+	if group != nil {
+		response, err = n.getService().Submit(ctx, &apiv1.SubmitRequest{Group: group})
+	}
+	if group == nil || connect.CodeOf(err) == connect.CodeInvalidArgument {
+		response, err = n.getService().Submit(ctx, &apiv1.SubmitRequest{Transactions: c.signEach(batch)})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -110,11 +158,29 @@ func (n *nodeConnection) sendBatch(lifetime context.Context, batch []*submission
 	return response.Acknowledgements, nil
 }
 
-// takeBatchLocked removes the next batch from the queue, or nothing when that batch must wait.
-func (s *batchSubmitter) takeBatchLocked() (batch []*submission) {
-	if s.inFlightCount >= maxFullBatches || s.inFlightCount >= maxPartialBatches && len(s.queue) < fullBatchSize {
-		return nil
+// signGroup returns nil for a batch of one, or with a transaction that is already signed.
+func (c *Client) signGroup(batch []*submission) *apiv1.TransactionGroup {
+	signers, bodies := make([]PrivateKey, len(batch)), make([][]byte, len(batch))
+	for index, element := range batch {
+		if signers[index], bodies[index] = element.signer, element.body; len(batch) == 1 || element.signer.IsZero() {
+			return nil
+		}
 	}
+	return transaction.SignGroup(c.networkID, signers, bodies)
+}
+
+func (c *Client) signEach(batch []*submission) []*apiv1.Transaction {
+	signed := make([]*apiv1.Transaction, len(batch))
+	for index, element := range batch {
+		if signed[index] = element.signed; !element.signer.IsZero() {
+			signed[index] = transaction.SignEncoded(element.signer, c.networkID, element.body)
+		}
+	}
+	return signed
+}
+
+// takeBatchLocked removes the next batch from the queue.
+func (s *batchSubmitter) takeBatchLocked() (batch []*submission) {
 	for batchBytes := 0; len(s.queue) > 0 && len(batch) < fullBatchSize; s.queue = s.queue[1:] {
 		request := s.queue[0]
 		select {

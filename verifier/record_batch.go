@@ -11,7 +11,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // A batch ends at either limit. Several hundred signatures approach the lowest cost of batch verification.
@@ -27,8 +26,8 @@ type recordBatch struct {
 	records    [][]byte
 	// decoded is closed once entries and err are final.
 	decoded chan struct{}
-	// entries holds the valid prefix of records, and err says what is wrong with the record after it.
-	entries []machine.Entry
+	// entries holds the decodable prefix of records, and err says what is wrong with the record after it.
+	entries []machine.Proposal
 	err     error
 }
 
@@ -78,35 +77,14 @@ func readBatch(reader *bufio.Reader, firstIndex, recordCount uint64) *recordBatc
 
 func (b *recordBatch) decode(network protocol.NetworkID) {
 	defer close(b.decoded)
-	var transactions []*apiv1.Transaction
-	var entryIndexes []int
-	for index, record := range b.records {
-		entry, err := decodeRecordEntry(record)
-		if err != nil {
-			b.err = err
+	var entries [][]byte
+	for _, encoded := range b.records {
+		record := new(apiv1.HistoryRecord)
+		if err := record.UnmarshalVT(encoded); err != nil {
+			b.err = fmt.Errorf("decode record: %w", err)
 			break
 		}
-		b.entries = append(b.entries, entry)
-		if signed := entry.Message.GetTransaction(); signed != nil {
-			transactions, entryIndexes = append(transactions, signed), append(entryIndexes, index)
-		}
+		entries = append(entries, record.Entry)
 	}
-	if len(transactions) == 0 {
-		return
-	}
-	_, checkErrors := transaction.CheckBatch(network, transactions)
-	for index, err := range checkErrors {
-		if err != nil {
-			b.entries, b.err = b.entries[:entryIndexes[index]], fmt.Errorf("transaction: %w", err)
-			return
-		}
-	}
-}
-
-func decodeRecordEntry(encoded []byte) (machine.Entry, error) {
-	record := &apiv1.HistoryRecord{}
-	if err := record.UnmarshalVT(encoded); err != nil {
-		return machine.Entry{}, fmt.Errorf("decode record: %w", err)
-	}
-	return machine.DecodeEntry(record.Entry)
+	b.entries = machine.CheckProposals(network, entries)
 }

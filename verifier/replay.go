@@ -2,7 +2,6 @@ package verifier
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -83,13 +82,16 @@ func (r *replay) applyBatches(ctx context.Context, batches <-chan *recordBatch) 
 	return r.checkEnd()
 }
 
-func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) error {
+func (r *replay) applyRecord(index uint64, entry machine.Proposal, record []byte) error {
 	if seal := entry.Message.GetSealRound(); seal != nil {
-		if err := cmp.Or(r.ledger.CheckSealTime(seal), r.ledger.CheckSealWindows(seal)); err != nil {
+		if err := r.ledger.CheckSealTime(seal); err != nil {
 			return err
 		}
 	}
-	applied := r.ledger.ApplyRecorded(entry, record)
+	if err := r.ledger.CheckRecorded(entry); err != nil {
+		return err
+	}
+	applied := r.ledger.ApplyRecorded(entry.Entry, record)
 	if applied.Ignored != nil {
 		return fmt.Errorf("the ledger would not have recorded this entry: %w", applied.Ignored)
 	}

@@ -186,7 +186,7 @@ func TestForgedExportNamesTheRecord(t *testing.T) {
 				return event.GetCaseClosed() != nil
 			})
 		}},
-		{"transaction signature", `transaction: .*signature`, false, func(export *parsedExport) int {
+		{"transaction signature", `forged: transaction .*signature`, false, func(export *parsedExport) int {
 			return alterEntry(export, 100, func(entry *apiv1.Entry) bool {
 				if signed := entry.GetTransaction(); signed != nil {
 					signed.Signature[0] ^= 1

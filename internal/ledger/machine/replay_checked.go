@@ -51,17 +51,25 @@ func (m *Machine) ReplayChecked(records [][]byte, allowsLineages bool) (hashes [
 	return hashes, nil
 }
 
+// CheckRecorded makes the checks of ApplyProposal for the entry of the next record, but for those of a reveal and a lineage.
+func (m *Machine) CheckRecorded(proposal Proposal) error {
+	switch {
+	case proposal.err != nil:
+		return proposal.err
+	case IsGroupMember(proposal.Message):
+		return m.checkRecordedMember(proposal.Message)
+	case proposal.Message.GetSealRound() != nil:
+		return m.CheckSealWindows(proposal.Message.GetSealRound())
+	}
+	return nil
+}
+
 func (m *Machine) replayProposal(proposal Proposal, record []byte, allowsLineages bool) (applied Applied, _ error) {
-	if proposal.err != nil {
-		return applied, proposal.err
+	if err := m.CheckRecorded(proposal); err != nil {
+		return applied, err
 	}
 	if proposal.Message.GetStartLineage() != nil && !allowsLineages {
 		return applied, fmt.Errorf("%w: it starts a lineage within one", ErrForged)
-	}
-	if seal := proposal.Message.GetSealRound(); seal != nil {
-		if err := m.CheckSealWindows(seal); err != nil {
-			return applied, err
-		}
 	}
 	if applied = m.ApplyRecorded(proposal.Entry, record); applied.Ignored == nil && !bytes.Equal(applied.Record, record) {
 		return applied, errors.New("it has another outcome than this release computes")

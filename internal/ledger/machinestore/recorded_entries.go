@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -20,11 +21,13 @@ const maxRecordedEntries = 1 << 20
 func readRecordedEntries(store *historystore.Store) recordedEntries {
 	entries := recordedEntries{}
 	store.ScanSurplusRecords(func(encoded []byte) bool {
-		record := new(apiv1.HistoryRecord)
-		if record.UnmarshalVT(encoded) != nil {
+		record, entry := new(apiv1.HistoryRecord), new(apiv1.Entry)
+		if record.UnmarshalVT(encoded) != nil || entry.UnmarshalVT(record.Entry) != nil {
 			return false
 		}
-		entries[sha256.Sum256(record.Entry)] = struct{}{}
+		if !machine.IsGroupMember(entry) { // A command that equals such an entry is forged.
+			entries[sha256.Sum256(record.Entry)] = struct{}{}
+		}
 		return len(entries) < maxRecordedEntries
 	})
 	return entries

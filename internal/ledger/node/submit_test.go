@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"testing"
@@ -11,11 +12,13 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/verifier"
 )
 
 func TestRefusedTransactionsStayOutOfTheHistory(t *testing.T) {
@@ -158,4 +161,52 @@ func TestHistoryHoldsOnlyWhatASignerPaidFor(t *testing.T) {
 	require.Equal(t, 10, countRecords())
 	require.Zero(t, countRecords())
 	require.EqualValues(t, 10, cluster.GetStatus().Burned)
+}
+
+func TestConcurrentSubmissionsShareASignatureWhereTheRulesAllowIt(t *testing.T) {
+	t.Parallel()
+	for _, rulesVersion := range []uint32{3, 4} {
+		cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3, AdjustGenesis: func(genesis *apiv1.Genesis) { genesis.FormatVersion = rulesVersion }})
+		payers, recipient := []identity.PrivateKey{identity.GenerateKey(), identity.GenerateKey()}, identity.GenerateKey().Public()
+		for _, payer := range payers {
+			cluster.Fund(payer.Public(), 1<<30)
+		}
+		// A node declines each group with the unknown signer, and no other caller notices that.
+		const callerCount, callCount = 100, 5
+		var callers sync.WaitGroup
+		for caller := range callerCount + 1 {
+			callers.Go(func() {
+				if caller == callerCount {
+					_, err := cluster.Client.Submit(cluster.NewContext(), identity.GenerateKey(), ledgertest.NewTransfer(recipient, 1))
+					assert.Equal(t, transaction.Unauthorized, client.GetRejectionCode(err))
+					return
+				}
+				for range callCount {
+					_, err := cluster.Client.Submit(cluster.NewContext(), payers[caller%2], ledgertest.NewTransfer(recipient, 1))
+					assert.NoError(t, err)
+				}
+			})
+		}
+		callers.Wait()
+		require.EqualValues(t, callerCount*callCount, getBalance(t, cluster, recipient))
+
+		cluster.StopNode(1)
+		cluster.StartNode(1)
+		cluster.WaitUntilServing(1)
+		recordCount := cluster.GetNodeStatus(1).Head.RecordCount
+		_, err := cluster.Client.GetInclusionProof(cluster.NewContext(), recordCount-1)
+		require.NoError(t, err)
+		var export bytes.Buffer
+		require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
+		groupCount := 0
+		_, err = verifier.Verify(cluster.NewContext(), &export, verifier.Options{OnEvent: func(recordIndex uint64, event *apiv1.Event) {
+			proof, err := cluster.Client.GetInclusionProof(cluster.NewContext(), recordIndex)
+			require.NoError(t, err)
+			if entry, _, _ := history.DecodeRecord(proof.Record); entry.GroupSignature != nil {
+				groupCount++
+			}
+		}})
+		require.NoError(t, err)
+		require.Equal(t, rulesVersion == 4, groupCount > 0)
+	}
 }

@@ -126,6 +126,9 @@ func (w *requestWindow) insert(key requestKey, entry requestEntry) {
 		bucket.results = append(bucket.results, entry.result)
 		stored.resultNumber = uint32(len(bucket.results))
 	}
+	if len(bucket.requests) == cap(bucket.requests) { // append would copy a large bucket five times over.
+		bucket.requests = slices.Grow(bucket.requests, len(bucket.requests))
+	}
 	w.locations[key] = requestLocation{expirySecond: entry.expirySecond, index: len(bucket.requests)}
 	bucket.requests = append(bucket.requests, stored)
 }

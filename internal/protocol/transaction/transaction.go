@@ -60,6 +60,11 @@ func DeriveRequestID(idempotencyKey string) []byte {
 // Sign encodes and signs body, whose request_id and expires_at_ms the caller has set.
 func Sign(key identity.PrivateKey, network protocol.NetworkID, body *apiv1.TransactionBody) *apiv1.Transaction {
 	encoded, _ := body.MarshalVT() // The generated encoder has no failure path.
+	return SignEncoded(key, network, encoded)
+}
+
+// SignEncoded is Sign for an encoded body.
+func SignEncoded(key identity.PrivateKey, network protocol.NetworkID, encoded []byte) *apiv1.Transaction {
 	return &apiv1.Transaction{
 		Body:      encoded,
 		SignerKey: key.Public().Bytes(),
@@ -78,6 +83,9 @@ func Decode(transaction *apiv1.Transaction) (Checked, error) {
 		return Checked{}, Reject(Malformed, "signer_key: %v", err)
 	}
 	checked := Checked{Signer: signer, Size: transaction.SizeVT()}
+	if len(transaction.Signature) == 0 {
+		checked.Size += signatureFieldSize
+	}
 	checked.usage.hasUnknownField = len(transaction.ProtoReflect().GetUnknown()) > 0
 	if err := checked.decodeBody(transaction.Body); err != nil {
 		return Checked{}, Reject(Malformed, "body is not a TransactionBody: %v", err)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -113,7 +115,11 @@ func (l *link) sendEnvelopes() (wasAccepted bool, err error) {
 func (l *link) writeQueue(ctx context.Context, writer *bufio.Writer) error {
 	for {
 		for _, envelope := range l.takeQueue() {
-			if _, err := protodelim.MarshalTo(writer, envelope); err != nil {
+			size := envelope.SizeVT()
+			frame := slices.Grow(protowire.AppendVarint(writer.AvailableBuffer(), uint64(size)), size)
+			frame = frame[:len(frame)+size]
+			_, _ = envelope.MarshalToSizedBufferVT(frame) // The generated encoder has no failure path.
+			if _, err := writer.Write(frame); err != nil {
 				return err
 			}
 		}
