@@ -11,8 +11,8 @@ import (
 )
 
 // Submit signs body with signer and returns once the transaction is synced on a majority and applied. It acts like
-// Sign followed by SubmitSigned, but concurrent calls also share one signature, which more than doubles the ledger's
-// throughput. A repeat with the same RequestId returns the first result, also when signer can no longer pay a fee.
+// Sign followed by SubmitSigned, but concurrent calls with one signer also share a signature, which costs the
+// ledger less. A repeat with the same RequestId returns the first result, also when signer can no longer pay a fee.
 func (c *Client) Submit(ctx context.Context, signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Acknowledgement, error) {
 	encoded, err := c.encodeBody(signer, body)
 	if err != nil {

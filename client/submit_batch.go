@@ -3,13 +3,12 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
@@ -24,7 +23,7 @@ const (
 	maxBatchDelay = time.Millisecond
 	// fullBatchSize is large enough to amortize a request and a signature. Larger batches would move through
 	// the node's stages one after another instead of overlapping (journal/ledger-throughput.md).
-	fullBatchSize = transaction.MaxGroupSize
+	fullBatchSize = transaction.MaxSharingCount
 	// maxBatchesInFlight sustains 100,000 transactions a second at a round trip of 40 ms.
 	maxBatchesInFlight = 64
 	// batchFramingBytes bounds the tag and length that precede one transaction in a request.
@@ -42,7 +41,7 @@ func (t outgoingTransaction) getSize() int {
 	if t.signer.IsZero() {
 		return t.signed.SizeVT()
 	}
-	return len(t.body) + transaction.EnvelopeSize + binary.MaxVarintLen32
+	return len(t.body) + transaction.EnvelopeSize + transaction.MaxPathSize + 2*binary.MaxVarintLen32
 }
 
 // submission is one caller's attempt to submit one transaction.
@@ -62,6 +61,9 @@ type submission struct {
 
 // batchSubmitter queues the submissions for one node. The queue holds one element for each waiting caller.
 type batchSubmitter struct {
+	// acceptsSharedSignatures is from the node's last response.
+	acceptsSharedSignatures atomic.Bool
+
 	mutex         sync.Mutex
 	queue         []*submission
 	inFlightCount int
@@ -140,17 +142,13 @@ func (c *Client) sendBatch(n *nodeConnection, batch []*submission) ([]*apiv1.Ack
 			element.wasSent.Store(true)
 		}
 	}})
-	var response *apiv1.SubmitResponse
-	var err error
-	group := c.signGroup(batch)
-	if group != nil {
-		response, err = n.getService().Submit(ctx, &apiv1.SubmitRequest{Group: group})
-	}
-	if group == nil || connect.CodeOf(err) == connect.CodeInvalidArgument {
-		response, err = n.getService().Submit(ctx, &apiv1.SubmitRequest{Transactions: c.signEach(batch)})
-	}
+	sharesSignatures := n.submitter.acceptsSharedSignatures.Load()
+	response, err := n.getService().Submit(ctx, c.signBatch(batch, sharesSignatures))
 	if err != nil {
 		return nil, err
+	}
+	if n.submitter.acceptsSharedSignatures.Store(response.AcceptsSharedSignatures); sharesSignatures && !response.AcceptsSharedSignatures {
+		return nil, errors.New("the node no longer accepts shared signatures") // The ledger was restored to earlier rules.
 	}
 	if len(response.Acknowledgements) != len(batch) {
 		return nil, fmt.Errorf("response has %d acknowledgements, expected %d", len(response.Acknowledgements), len(batch))
@@ -158,25 +156,28 @@ func (c *Client) sendBatch(n *nodeConnection, batch []*submission) ([]*apiv1.Ack
 	return response.Acknowledgements, nil
 }
 
-// signGroup returns nil for a batch of one, or with a transaction that is already signed.
-func (c *Client) signGroup(batch []*submission) *apiv1.TransactionGroup {
-	signers, bodies := make([]PrivateKey, len(batch)), make([][]byte, len(batch))
+func (c *Client) signBatch(batch []*submission, sharesSignatures bool) *apiv1.SubmitRequest {
+	signed, indexesBySigner := make([]*apiv1.Transaction, len(batch)), map[PublicKey][]int{}
 	for index, element := range batch {
-		if signers[index], bodies[index] = element.signer, element.body; len(batch) == 1 || element.signer.IsZero() {
-			return nil
-		}
-	}
-	return transaction.SignGroup(c.networkID, signers, bodies)
-}
-
-func (c *Client) signEach(batch []*submission) []*apiv1.Transaction {
-	signed := make([]*apiv1.Transaction, len(batch))
-	for index, element := range batch {
-		if signed[index] = element.signed; !element.signer.IsZero() {
+		switch {
+		case element.signer.IsZero():
+			signed[index] = element.signed
+		case sharesSignatures:
+			indexesBySigner[element.signer.Public()] = append(indexesBySigner[element.signer.Public()], index)
+		default:
 			signed[index] = transaction.SignEncoded(element.signer, c.networkID, element.body)
 		}
 	}
-	return signed
+	for _, indexes := range indexesBySigner {
+		bodies := make([][]byte, len(indexes))
+		for position, index := range indexes {
+			bodies[position] = batch[index].body
+		}
+		for position, shared := range transaction.SignShared(batch[indexes[0]].signer, c.networkID, bodies) {
+			signed[indexes[position]] = shared
+		}
+	}
+	return &apiv1.SubmitRequest{Transactions: signed}
 }
 
 // takeBatchLocked removes the next batch from the queue.

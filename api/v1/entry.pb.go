@@ -33,12 +33,9 @@ type Entry struct {
 	//	*Entry_Keygen
 	//	*Entry_StartLineage
 	//	*Entry_Sightings
-	//	*Entry_Group
-	Kind isEntry_Kind `protobuf_oneof:"kind"`
-	// Only in the history, in the first record of a group. It covers the later transactions without a signature.
-	GroupSignature *GroupSignature `protobuf:"bytes,121,opt,name=group_signature,json=groupSignature,proto3" json:"group_signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Kind          isEntry_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -141,22 +138,6 @@ func (x *Entry) GetSightings() *Attestation {
 	return nil
 }
 
-func (x *Entry) GetGroup() *TransactionGroup {
-	if x != nil {
-		if x, ok := x.Kind.(*Entry_Group); ok {
-			return x.Group
-		}
-	}
-	return nil
-}
-
-func (x *Entry) GetGroupSignature() *GroupSignature {
-	if x != nil {
-		return x.GroupSignature
-	}
-	return nil
-}
-
 type isEntry_Kind interface {
 	isEntry_Kind()
 }
@@ -190,11 +171,6 @@ type Entry_Sightings struct {
 	Sightings *Attestation `protobuf:"bytes,100,opt,name=sightings,proto3,oneof"`
 }
 
-type Entry_Group struct {
-	// Rules 4. Only in the log. The history has a record for each transaction that took effect.
-	Group *TransactionGroup `protobuf:"bytes,120,opt,name=group,proto3,oneof"`
-}
-
 func (*Entry_Transaction) isEntry_Kind() {}
 
 func (*Entry_SealRound) isEntry_Kind() {}
@@ -208,8 +184,6 @@ func (*Entry_Keygen) isEntry_Kind() {}
 func (*Entry_StartLineage) isEntry_Kind() {}
 
 func (*Entry_Sightings) isEntry_Kind() {}
-
-func (*Entry_Group) isEntry_Kind() {}
 
 // Attestation is a statement that a ledger member has signed with its node key. Its use defines the body.
 type Attestation struct {
@@ -1296,10 +1270,8 @@ type MachineSnapshot struct {
 	Lineages []*Lineage `protobuf:"bytes,9,rep,name=lineages,proto3" json:"lineages,omitempty"`
 	// As in Network.
 	MemberAdditions []*ChangeLedgerMembers `protobuf:"bytes,90,rep,name=member_additions,json=memberAdditions,proto3" json:"member_additions,omitempty"`
-	// The last one in the history.
-	GroupSignature *GroupSignature `protobuf:"bytes,120,opt,name=group_signature,json=groupSignature,proto3" json:"group_signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MachineSnapshot) Reset() {
@@ -1391,13 +1363,6 @@ func (x *MachineSnapshot) GetLineages() []*Lineage {
 func (x *MachineSnapshot) GetMemberAdditions() []*ChangeLedgerMembers {
 	if x != nil {
 		return x.MemberAdditions
-	}
-	return nil
-}
-
-func (x *MachineSnapshot) GetGroupSignature() *GroupSignature {
-	if x != nil {
-		return x.GroupSignature
 	}
 	return nil
 }
@@ -1664,7 +1629,7 @@ var File_streamjury_v1_entry_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xb6\x04\n" +
+	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xb5\x03\n" +
 	"\x05Entry\x12>\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.streamjury.v1.TransactionH\x00R\vtransaction\x129\n" +
 	"\n" +
@@ -1673,9 +1638,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\bpresence\x18\x04 \x01(\v2\x17.streamjury.v1.PresenceH\x00R\bpresence\x126\n" +
 	"\x06keygen\x18\x05 \x01(\v2\x1c.streamjury.v1.KeygenMessageH\x00R\x06keygen\x12=\n" +
 	"\rstart_lineage\x18\x06 \x01(\v2\x16.streamjury.v1.LineageH\x00R\fstartLineage\x12:\n" +
-	"\tsightings\x18d \x01(\v2\x1a.streamjury.v1.AttestationH\x00R\tsightings\x127\n" +
-	"\x05group\x18x \x01(\v2\x1f.streamjury.v1.TransactionGroupH\x00R\x05group\x12F\n" +
-	"\x0fgroup_signature\x18y \x01(\v2\x1d.streamjury.v1.GroupSignatureR\x0egroupSignatureB\x06\n" +
+	"\tsightings\x18d \x01(\v2\x1a.streamjury.v1.AttestationH\x00R\tsightingsB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\vAttestation\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
@@ -1759,7 +1722,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\n" +
 	"checkpoint\x12,\n" +
-	"\x12first_record_index\x18n \x01(\x04R\x10firstRecordIndex\"\xc2\x04\n" +
+	"\x12first_record_index\x18n \x01(\x04R\x10firstRecordIndex\"\xfa\x03\n" +
 	"\x0fMachineSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1770,8 +1733,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
 	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
 	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\x12M\n" +
-	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\x12F\n" +
-	"\x0fgroup_signature\x18x \x01(\v2\x1d.streamjury.v1.GroupSignatureR\x0egroupSignature\"\xce\x04\n" +
+	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\"\xce\x04\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
@@ -1834,15 +1796,13 @@ var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*RoundShare)(nil),          // 20: streamjury.v1.RoundShare
 	(*Transaction)(nil),         // 21: streamjury.v1.Transaction
 	(*KeygenMessage)(nil),       // 22: streamjury.v1.KeygenMessage
-	(*TransactionGroup)(nil),    // 23: streamjury.v1.TransactionGroup
-	(*GroupSignature)(nil),      // 24: streamjury.v1.GroupSignature
-	(*Period)(nil),              // 25: streamjury.v1.Period
-	(*LedgerMember)(nil),        // 26: streamjury.v1.LedgerMember
-	(*TransactionResult)(nil),   // 27: streamjury.v1.TransactionResult
-	(*Event)(nil),               // 28: streamjury.v1.Event
-	(*Genesis)(nil),             // 29: streamjury.v1.Genesis
-	(*BeaconState)(nil),         // 30: streamjury.v1.BeaconState
-	(*ChangeLedgerMembers)(nil), // 31: streamjury.v1.ChangeLedgerMembers
+	(*Period)(nil),              // 23: streamjury.v1.Period
+	(*LedgerMember)(nil),        // 24: streamjury.v1.LedgerMember
+	(*TransactionResult)(nil),   // 25: streamjury.v1.TransactionResult
+	(*Event)(nil),               // 26: streamjury.v1.Event
+	(*Genesis)(nil),             // 27: streamjury.v1.Genesis
+	(*BeaconState)(nil),         // 28: streamjury.v1.BeaconState
+	(*ChangeLedgerMembers)(nil), // 29: streamjury.v1.ChangeLedgerMembers
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
 	21, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
@@ -1852,36 +1812,33 @@ var file_streamjury_v1_entry_proto_depIdxs = []int32{
 	22, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
 	2,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
 	1,  // 6: streamjury.v1.Entry.sightings:type_name -> streamjury.v1.Attestation
-	23, // 7: streamjury.v1.Entry.group:type_name -> streamjury.v1.TransactionGroup
-	24, // 8: streamjury.v1.Entry.group_signature:type_name -> streamjury.v1.GroupSignature
-	1,  // 9: streamjury.v1.SealRound.windows:type_name -> streamjury.v1.Attestation
-	10, // 10: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
-	9,  // 11: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
-	25, // 12: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
-	25, // 13: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
-	26, // 14: streamjury.v1.Equivocation.members:type_name -> streamjury.v1.LedgerMember
-	1,  // 15: streamjury.v1.Equivocation.attestations:type_name -> streamjury.v1.Attestation
-	27, // 16: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	28, // 17: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	11, // 18: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	29, // 19: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	11, // 20: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	30, // 21: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	11, // 22: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	11, // 23: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	2,  // 24: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	31, // 25: streamjury.v1.MachineSnapshot.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	24, // 26: streamjury.v1.MachineSnapshot.group_signature:type_name -> streamjury.v1.GroupSignature
-	20, // 27: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	3,  // 28: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	19, // 29: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	1,  // 30: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
-	1,  // 31: streamjury.v1.MemberReport.checkpoints:type_name -> streamjury.v1.Attestation
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	1,  // 7: streamjury.v1.SealRound.windows:type_name -> streamjury.v1.Attestation
+	10, // 8: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
+	9,  // 9: streamjury.v1.Presence.downtimes:type_name -> streamjury.v1.ReportedDowntime
+	23, // 10: streamjury.v1.ReportedDowntime.period:type_name -> streamjury.v1.Period
+	23, // 11: streamjury.v1.ReportedDowntime.earlier_uptimes:type_name -> streamjury.v1.Period
+	24, // 12: streamjury.v1.Equivocation.members:type_name -> streamjury.v1.LedgerMember
+	1,  // 13: streamjury.v1.Equivocation.attestations:type_name -> streamjury.v1.Attestation
+	25, // 14: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	26, // 15: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	11, // 16: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	27, // 17: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	11, // 18: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	28, // 19: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	11, // 20: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	11, // 21: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	2,  // 22: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	29, // 23: streamjury.v1.MachineSnapshot.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	20, // 24: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	3,  // 25: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	19, // 26: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	1,  // 27: streamjury.v1.MemberReport.seal_window:type_name -> streamjury.v1.Attestation
+	1,  // 28: streamjury.v1.MemberReport.checkpoints:type_name -> streamjury.v1.Attestation
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -1902,7 +1859,6 @@ func file_streamjury_v1_entry_proto_init() {
 		(*Entry_Keygen)(nil),
 		(*Entry_StartLineage)(nil),
 		(*Entry_Sightings)(nil),
-		(*Entry_Group)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -25,7 +25,6 @@ func (m *Entry) CloneVT() *Entry {
 		return (*Entry)(nil)
 	}
 	r := new(Entry)
-	r.GroupSignature = m.GroupSignature.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isEntry_Kind }).CloneVT()
 	}
@@ -100,15 +99,6 @@ func (m *Entry_Sightings) CloneVT() isEntry_Kind {
 	}
 	r := new(Entry_Sightings)
 	r.Sightings = m.Sightings.CloneVT()
-	return r
-}
-
-func (m *Entry_Group) CloneVT() isEntry_Kind {
-	if m == nil {
-		return (*Entry_Group)(nil)
-	}
-	r := new(Entry_Group)
-	r.Group = m.Group.CloneVT()
 	return r
 }
 
@@ -537,7 +527,6 @@ func (m *MachineSnapshot) CloneVT() *MachineSnapshot {
 	r.Beacon = m.Beacon.CloneVT()
 	r.RecordCount = m.RecordCount
 	r.SignedCheckpoint = m.SignedCheckpoint.CloneVT()
-	r.GroupSignature = m.GroupSignature.CloneVT()
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -684,9 +673,6 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		if !this.Kind.(interface{ EqualVT(isEntry_Kind) bool }).EqualVT(that.Kind) {
 			return false
 		}
-	}
-	if !this.GroupSignature.EqualVT(that.GroupSignature) {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -865,31 +851,6 @@ func (this *Entry_Sightings) EqualVT(thatIface isEntry_Kind) bool {
 		}
 		if q == nil {
 			q = &Attestation{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *Entry_Group) EqualVT(thatIface isEntry_Kind) bool {
-	that, ok := thatIface.(*Entry_Group)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Group, that.Group; p != q {
-		if p == nil {
-			p = &TransactionGroup{}
-		}
-		if q == nil {
-			q = &TransactionGroup{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1499,9 +1460,6 @@ func (this *MachineSnapshot) EqualVT(that *MachineSnapshot) bool {
 			}
 		}
 	}
-	if !this.GroupSignature.EqualVT(that.GroupSignature) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1678,18 +1636,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.GroupSignature != nil {
-		size, err := m.GroupSignature.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xca
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -1825,27 +1771,6 @@ func (m *Entry_Sightings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Entry_Group) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Entry_Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Group != nil {
-		size, err := m.Group.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2821,18 +2746,6 @@ func (m *MachineSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.GroupSignature != nil {
-		size, err := m.GroupSignature.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc2
-	}
 	if len(m.MemberAdditions) > 0 {
 		for iNdEx := len(m.MemberAdditions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MemberAdditions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3160,10 +3073,6 @@ func (m *Entry) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.GroupSignature != nil {
-		l = m.GroupSignature.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3248,18 +3157,6 @@ func (m *Entry_Sightings) SizeVT() (n int) {
 	_ = l
 	if m.Sightings != nil {
 		l = m.Sightings.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Entry_Group) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Group != nil {
-		l = m.Group.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3686,10 +3583,6 @@ func (m *MachineSnapshot) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.GroupSignature != nil {
-		l = m.GroupSignature.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4100,83 +3993,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Entry_Sightings{Sightings: v}
-			}
-			iNdEx = postIndex
-		case 120:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Entry_Group); ok {
-				if err := oneof.Group.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &TransactionGroup{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &Entry_Group{Group: v}
-			}
-			iNdEx = postIndex
-		case 121:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupSignature", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.GroupSignature == nil {
-				m.GroupSignature = &GroupSignature{}
-			}
-			if err := m.GroupSignature.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -6853,42 +6669,6 @@ func (m *MachineSnapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MemberAdditions = append(m.MemberAdditions, &ChangeLedgerMembers{})
 			if err := m.MemberAdditions[len(m.MemberAdditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 120:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupSignature", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.GroupSignature == nil {
-				m.GroupSignature = &GroupSignature{}
-			}
-			if err := m.GroupSignature.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

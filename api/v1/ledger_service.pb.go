@@ -154,10 +154,8 @@ func (StreamSort) EnumDescriptor() ([]byte, []int) {
 }
 
 type SubmitRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Transactions []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// Replaces transactions. A node that answers invalid_argument has applied none of it; send each with its own signature then.
-	Group         *TransactionGroup `protobuf:"bytes,120,opt,name=group,proto3" json:"group,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,19 +197,14 @@ func (x *SubmitRequest) GetTransactions() []*Transaction {
 	return nil
 }
 
-func (x *SubmitRequest) GetGroup() *TransactionGroup {
-	if x != nil {
-		return x.Group
-	}
-	return nil
-}
-
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each transaction, in order.
 	Acknowledgements []*Acknowledgement `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the rules in force let transactions share a signature.
+	AcceptsSharedSignatures bool `protobuf:"varint,120,opt,name=accepts_shared_signatures,json=acceptsSharedSignatures,proto3" json:"accepts_shared_signatures,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -249,6 +242,13 @@ func (x *SubmitResponse) GetAcknowledgements() []*Acknowledgement {
 		return x.Acknowledgements
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetAcceptsSharedSignatures() bool {
+	if x != nil {
+		return x.AcceptsSharedSignatures
+	}
+	return false
 }
 
 // Acknowledgement is the outcome of one transaction.
@@ -4508,12 +4508,12 @@ var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x19streamjury/v1/proof.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x86\x01\n" +
+	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x19streamjury/v1/proof.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
 	"\rSubmitRequest\x12>\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\x125\n" +
-	"\x05group\x18x \x01(\v2\x1f.streamjury.v1.TransactionGroupR\x05group\"\\\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\"\x98\x01\n" +
 	"\x0eSubmitResponse\x12J\n" +
-	"\x10acknowledgements\x18\x01 \x03(\v2\x1e.streamjury.v1.AcknowledgementR\x10acknowledgements\"\x93\x01\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1e.streamjury.v1.AcknowledgementR\x10acknowledgements\x12:\n" +
+	"\x19accepts_shared_signatures\x18x \x01(\bR\x17acceptsSharedSignatures\"\x93\x01\n" +
 	"\x0fAcknowledgement\x128\n" +
 	"\x06result\x18\x01 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12#\n" +
@@ -4998,205 +4998,203 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*KeepAliveRequest)(nil),           // 65: streamjury.v1.KeepAliveRequest
 	(*KeepAliveResponse)(nil),          // 66: streamjury.v1.KeepAliveResponse
 	(*Transaction)(nil),                // 67: streamjury.v1.Transaction
-	(*TransactionGroup)(nil),           // 68: streamjury.v1.TransactionGroup
-	(*TransactionResult)(nil),          // 69: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 70: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 71: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 72: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 73: streamjury.v1.LedgerMember
-	(*Attestation)(nil),                // 74: streamjury.v1.Attestation
-	(*Equivocation)(nil),               // 75: streamjury.v1.Equivocation
-	(*Parameters)(nil),                 // 76: streamjury.v1.Parameters
-	(*ChangeLedgerMembers)(nil),        // 77: streamjury.v1.ChangeLedgerMembers
-	(*Sponsor)(nil),                    // 78: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 79: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 80: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 81: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 82: streamjury.v1.Stream
-	(Verdict)(0),                       // 83: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 84: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 85: streamjury.v1.Case
-	(*Payment)(nil),                    // 86: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 87: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 88: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 89: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 90: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 91: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 92: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 93: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 94: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 95: streamjury.v1.GetRunLogsRequest
-	(*GetProofRequest)(nil),            // 96: streamjury.v1.GetProofRequest
-	(*GetStateAttestationRequest)(nil), // 97: streamjury.v1.GetStateAttestationRequest
-	(*Genesis)(nil),                    // 98: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 99: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 100: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 101: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 102: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 103: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 104: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 105: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 106: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 107: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 108: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 109: streamjury.v1.InclusionProof
-	(*Proof)(nil),                      // 110: streamjury.v1.Proof
+	(*TransactionResult)(nil),          // 68: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 69: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 70: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 71: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 72: streamjury.v1.LedgerMember
+	(*Attestation)(nil),                // 73: streamjury.v1.Attestation
+	(*Equivocation)(nil),               // 74: streamjury.v1.Equivocation
+	(*Parameters)(nil),                 // 75: streamjury.v1.Parameters
+	(*ChangeLedgerMembers)(nil),        // 76: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 77: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 78: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 79: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 80: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 81: streamjury.v1.Stream
+	(Verdict)(0),                       // 82: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 83: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 84: streamjury.v1.Case
+	(*Payment)(nil),                    // 85: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 86: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 87: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 88: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 89: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 90: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 91: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 92: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 93: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 94: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 95: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 96: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 97: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 98: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 99: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 100: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 101: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 102: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 103: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 104: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 105: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 106: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 107: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 108: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 109: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	67,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
-	68,  // 1: streamjury.v1.SubmitRequest.group:type_name -> streamjury.v1.TransactionGroup
-	4,   // 2: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	69,  // 3: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	70,  // 4: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	71,  // 5: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	72,  // 6: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	73,  // 7: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	7,   // 8: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	74,  // 9: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
-	75,  // 10: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
-	70,  // 11: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	76,  // 12: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	73,  // 13: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	71,  // 14: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	77,  // 15: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	69,  // 16: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	17,  // 17: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	78,  // 18: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	17,  // 19: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	79,  // 20: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,   // 21: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	80,  // 22: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	17,  // 23: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	81,  // 24: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,   // 25: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	82,  // 26: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	29,  // 27: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
-	17,  // 28: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	83,  // 29: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	84,  // 30: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	85,  // 31: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	80,  // 32: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	82,  // 33: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	78,  // 34: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	85,  // 35: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	17,  // 36: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	37,  // 37: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	70,  // 38: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	39,  // 39: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	17,  // 40: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	37,  // 41: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	86,  // 42: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	87,  // 43: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	83,  // 44: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	42,  // 45: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	17,  // 46: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	37,  // 47: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	88,  // 48: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	45,  // 49: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	89,  // 50: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	17,  // 51: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	89,  // 52: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	90,  // 53: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	17,  // 54: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	37,  // 55: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	91,  // 56: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	92,  // 57: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	74,  // 58: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	58,  // 59: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	60,  // 60: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	70,  // 61: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	73,  // 62: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	80,  // 63: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	78,  // 64: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	93,  // 65: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	85,  // 66: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	62,  // 67: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	94,  // 68: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,   // 69: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 70: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 71: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 72: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 73: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 74: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 75: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 76: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 77: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 78: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 79: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 80: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 81: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 82: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	95,  // 83: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 84: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 85: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 86: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
-	30,  // 87: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	30,  // 88: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	31,  // 89: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	33,  // 90: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	35,  // 91: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	36,  // 92: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	38,  // 93: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	41,  // 94: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	44,  // 95: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	44,  // 96: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	48,  // 97: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	49,  // 98: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	51,  // 99: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	53,  // 100: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	54,  // 101: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	96,  // 102: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	97,  // 103: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	55,  // 104: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	56,  // 105: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	59,  // 106: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	63,  // 107: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	65,  // 108: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 109: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 110: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	98,  // 111: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 112: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	99,  // 113: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 114: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	100, // 115: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	78,  // 116: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	101, // 117: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 118: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	80,  // 119: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 120: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	82,  // 121: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	93,  // 122: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	102, // 123: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 124: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	103, // 125: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	28,  // 126: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
-	85,  // 127: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	104, // 128: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	32,  // 129: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	34,  // 130: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	105, // 131: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	106, // 132: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	40,  // 133: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	43,  // 134: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	46,  // 135: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	47,  // 136: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	107, // 137: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	50,  // 138: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	52,  // 139: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	108, // 140: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	109, // 141: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	110, // 142: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	74,  // 143: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	57,  // 144: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	57,  // 145: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	61,  // 146: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	64,  // 147: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	66,  // 148: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	109, // [109:149] is the sub-list for method output_type
-	69,  // [69:109] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
+	68,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	69,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	70,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	71,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	72,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
+	73,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
+	74,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
+	69,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	75,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	72,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	70,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	76,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	68,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	17,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	77,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	17,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	78,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,   // 20: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	79,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	17,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	80,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,   // 24: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	81,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	29,  // 26: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
+	17,  // 27: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	82,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	83,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	84,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	79,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	81,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	77,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	84,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	17,  // 35: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	37,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	69,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	39,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	17,  // 39: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	37,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	85,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	86,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	82,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	42,  // 44: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	17,  // 45: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	37,  // 46: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	87,  // 47: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	45,  // 48: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	88,  // 49: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	17,  // 50: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	88,  // 51: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	89,  // 52: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	17,  // 53: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	37,  // 54: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	90,  // 55: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	91,  // 56: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	73,  // 57: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	58,  // 58: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	60,  // 59: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	69,  // 60: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	72,  // 61: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	79,  // 62: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	77,  // 63: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	92,  // 64: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	84,  // 65: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	62,  // 66: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	93,  // 67: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 68: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 69: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 70: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 71: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 72: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 73: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 74: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 75: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 76: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 77: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 78: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 79: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 80: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 81: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	94,  // 82: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 83: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 84: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 85: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
+	30,  // 86: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	30,  // 87: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	31,  // 88: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	33,  // 89: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	35,  // 90: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	36,  // 91: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	38,  // 92: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	41,  // 93: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	44,  // 94: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	44,  // 95: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	48,  // 96: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	49,  // 97: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	51,  // 98: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	53,  // 99: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	54,  // 100: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	95,  // 101: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	96,  // 102: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	55,  // 103: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	56,  // 104: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	59,  // 105: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	63,  // 106: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	65,  // 107: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 108: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 109: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	97,  // 110: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 111: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	98,  // 112: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 113: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	99,  // 114: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	77,  // 115: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	100, // 116: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 117: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	79,  // 118: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 119: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	81,  // 120: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	92,  // 121: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	101, // 122: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 123: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	102, // 124: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	28,  // 125: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
+	84,  // 126: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	103, // 127: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	32,  // 128: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	34,  // 129: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	104, // 130: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	105, // 131: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	40,  // 132: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	43,  // 133: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	46,  // 134: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	47,  // 135: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	106, // 136: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	50,  // 137: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	52,  // 138: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	107, // 139: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	108, // 140: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	109, // 141: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	73,  // 142: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	57,  // 143: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	57,  // 144: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	61,  // 145: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	64,  // 146: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	66,  // 147: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	108, // [108:148] is the sub-list for method output_type
+	68,  // [68:108] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -24,7 +24,6 @@ func (m *SubmitRequest) CloneVT() *SubmitRequest {
 		return (*SubmitRequest)(nil)
 	}
 	r := new(SubmitRequest)
-	r.Group = m.Group.CloneVT()
 	if rhs := m.Transactions; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -48,6 +47,7 @@ func (m *SubmitResponse) CloneVT() *SubmitResponse {
 		return (*SubmitResponse)(nil)
 	}
 	r := new(SubmitResponse)
+	r.AcceptsSharedSignatures = m.AcceptsSharedSignatures
 	if rhs := m.Acknowledgements; rhs != nil {
 		tmpContainer := make([]*Acknowledgement, len(rhs))
 		for k, v := range rhs {
@@ -1690,9 +1690,6 @@ func (this *SubmitRequest) EqualVT(that *SubmitRequest) bool {
 			}
 		}
 	}
-	if !this.Group.EqualVT(that.Group) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1725,6 +1722,9 @@ func (this *SubmitResponse) EqualVT(that *SubmitResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.AcceptsSharedSignatures != that.AcceptsSharedSignatures {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4068,18 +4068,6 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Group != nil {
-		size, err := m.Group.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc2
-	}
 	if len(m.Transactions) > 0 {
 		for iNdEx := len(m.Transactions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Transactions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4124,6 +4112,18 @@ func (m *SubmitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsSharedSignatures {
+		i--
+		if m.AcceptsSharedSignatures {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Acknowledgements) > 0 {
 		for iNdEx := len(m.Acknowledgements) - 1; iNdEx >= 0; iNdEx-- {
@@ -8204,10 +8204,6 @@ func (m *SubmitRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Group != nil {
-		l = m.Group.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8223,6 +8219,9 @@ func (m *SubmitResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptsSharedSignatures {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9847,42 +9846,6 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 120:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Group == nil {
-				m.Group = &TransactionGroup{}
-			}
-			if err := m.Group.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9968,6 +9931,26 @@ func (m *SubmitResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSharedSignatures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsSharedSignatures = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,7 +107,7 @@ type Transaction struct {
 	// An encoded TransactionBody.
 	Body      []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	SignerKey []byte `protobuf:"bytes,2,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
-	// Empty in a TransactionGroup.
+	// Under rules 4, a Merkle path may follow the signature; see docs/api.md.
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -164,124 +164,6 @@ func (x *Transaction) GetSignature() []byte {
 	return nil
 }
 
-// TransactionGroup holds up to 64 transactions that share one signature. It needs rules 4. Each is applied as if it had come alone.
-type TransactionGroup struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Transactions []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// As in GroupSignature.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransactionGroup) Reset() {
-	*x = TransactionGroup{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransactionGroup) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransactionGroup) ProtoMessage() {}
-
-func (x *TransactionGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransactionGroup.ProtoReflect.Descriptor instead.
-func (*TransactionGroup) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *TransactionGroup) GetTransactions() []*Transaction {
-	if x != nil {
-		return x.Transactions
-	}
-	return nil
-}
-
-func (x *TransactionGroup) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-// GroupSignature is what the history keeps of a TransactionGroup beside its transactions.
-type GroupSignature struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The distinct signer keys in the order of their first transactions, concatenated.
-	SignerKeys []byte `protobuf:"bytes,1,opt,name=signer_keys,json=signerKeys,proto3" json:"signer_keys,omitempty"`
-	// SHA-256 of signer_key and body for each transaction, concatenated.
-	Digests []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
-	// Of digests, under the aggregate of signer_keys that docs/api.md defines.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupSignature) Reset() {
-	*x = GroupSignature{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupSignature) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupSignature) ProtoMessage() {}
-
-func (x *GroupSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupSignature.ProtoReflect.Descriptor instead.
-func (*GroupSignature) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *GroupSignature) GetSignerKeys() []byte {
-	if x != nil {
-		return x.SignerKeys
-	}
-	return nil
-}
-
-func (x *GroupSignature) GetDigests() []byte {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
-}
-
-func (x *GroupSignature) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
 // TransactionBody is applied at most once for each (signer, request_id); a repeat returns the first result.
 type TransactionBody struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +214,7 @@ type TransactionBody struct {
 
 func (x *TransactionBody) Reset() {
 	*x = TransactionBody{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +226,7 @@ func (x *TransactionBody) String() string {
 func (*TransactionBody) ProtoMessage() {}
 
 func (x *TransactionBody) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +239,7 @@ func (x *TransactionBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionBody.ProtoReflect.Descriptor instead.
 func (*TransactionBody) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *TransactionBody) GetRequestId() []byte {
@@ -885,7 +767,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +779,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +792,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Transfer) GetRecipientKey() []byte {
@@ -945,7 +827,7 @@ type ActivateRules struct {
 
 func (x *ActivateRules) Reset() {
 	*x = ActivateRules{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +839,7 @@ func (x *ActivateRules) String() string {
 func (*ActivateRules) ProtoMessage() {}
 
 func (x *ActivateRules) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +852,7 @@ func (x *ActivateRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateRules.ProtoReflect.Descriptor instead.
 func (*ActivateRules) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ActivateRules) GetVersion() uint32 {
@@ -992,7 +874,7 @@ type ReplaceAdminKey struct {
 
 func (x *ReplaceAdminKey) Reset() {
 	*x = ReplaceAdminKey{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +886,7 @@ func (x *ReplaceAdminKey) String() string {
 func (*ReplaceAdminKey) ProtoMessage() {}
 
 func (x *ReplaceAdminKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +899,7 @@ func (x *ReplaceAdminKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceAdminKey.ProtoReflect.Descriptor instead.
 func (*ReplaceAdminKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplaceAdminKey) GetAdminKey() []byte {
@@ -1044,7 +926,7 @@ type LaunchNetwork struct {
 
 func (x *LaunchNetwork) Reset() {
 	*x = LaunchNetwork{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +938,7 @@ func (x *LaunchNetwork) String() string {
 func (*LaunchNetwork) ProtoMessage() {}
 
 func (x *LaunchNetwork) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +951,7 @@ func (x *LaunchNetwork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaunchNetwork.ProtoReflect.Descriptor instead.
 func (*LaunchNetwork) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LaunchNetwork) GetLaunchTimeMs() int64 {
@@ -1093,7 +975,7 @@ type AdmitSponsor struct {
 
 func (x *AdmitSponsor) Reset() {
 	*x = AdmitSponsor{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +987,7 @@ func (x *AdmitSponsor) String() string {
 func (*AdmitSponsor) ProtoMessage() {}
 
 func (x *AdmitSponsor) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1000,7 @@ func (x *AdmitSponsor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitSponsor.ProtoReflect.Descriptor instead.
 func (*AdmitSponsor) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdmitSponsor) GetSponsorKey() []byte {
@@ -1155,7 +1037,7 @@ type ChangeLedgerMembers struct {
 
 func (x *ChangeLedgerMembers) Reset() {
 	*x = ChangeLedgerMembers{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1049,7 @@ func (x *ChangeLedgerMembers) String() string {
 func (*ChangeLedgerMembers) ProtoMessage() {}
 
 func (x *ChangeLedgerMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1062,7 @@ func (x *ChangeLedgerMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLedgerMembers.ProtoReflect.Descriptor instead.
 func (*ChangeLedgerMembers) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeLedgerMembers) GetAdd() *LedgerMember {
@@ -1215,7 +1097,7 @@ type EscrowServiceKey struct {
 
 func (x *EscrowServiceKey) Reset() {
 	*x = EscrowServiceKey{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1109,7 @@ func (x *EscrowServiceKey) String() string {
 func (*EscrowServiceKey) ProtoMessage() {}
 
 func (x *EscrowServiceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1122,7 @@ func (x *EscrowServiceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowServiceKey.ProtoReflect.Descriptor instead.
 func (*EscrowServiceKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EscrowServiceKey) GetCiphertext() []byte {
@@ -1265,7 +1147,7 @@ type StoreReplacedSecrets struct {
 
 func (x *StoreReplacedSecrets) Reset() {
 	*x = StoreReplacedSecrets{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1159,7 @@ func (x *StoreReplacedSecrets) String() string {
 func (*StoreReplacedSecrets) ProtoMessage() {}
 
 func (x *StoreReplacedSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1172,7 @@ func (x *StoreReplacedSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReplacedSecrets.ProtoReflect.Descriptor instead.
 func (*StoreReplacedSecrets) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreReplacedSecrets) GetServiceKey() []byte {
@@ -1324,7 +1206,7 @@ type CreateStreams struct {
 
 func (x *CreateStreams) Reset() {
 	*x = CreateStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1218,7 @@ func (x *CreateStreams) String() string {
 func (*CreateStreams) ProtoMessage() {}
 
 func (x *CreateStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1231,7 @@ func (x *CreateStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStreams.ProtoReflect.Descriptor instead.
 func (*CreateStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateStreams) GetStreams() []*StreamOrder {
@@ -1372,7 +1254,7 @@ type StreamOrder struct {
 
 func (x *StreamOrder) Reset() {
 	*x = StreamOrder{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1266,7 @@ func (x *StreamOrder) String() string {
 func (*StreamOrder) ProtoMessage() {}
 
 func (x *StreamOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1279,7 @@ func (x *StreamOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamOrder.ProtoReflect.Descriptor instead.
 func (*StreamOrder) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamOrder) GetSettings() *StreamSettings {
@@ -1431,7 +1313,7 @@ type TopUpStream struct {
 
 func (x *TopUpStream) Reset() {
 	*x = TopUpStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1325,7 @@ func (x *TopUpStream) String() string {
 func (*TopUpStream) ProtoMessage() {}
 
 func (x *TopUpStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1338,7 @@ func (x *TopUpStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopUpStream.ProtoReflect.Descriptor instead.
 func (*TopUpStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TopUpStream) GetStreamId() uint32 {
@@ -1482,7 +1364,7 @@ type CloseStream struct {
 
 func (x *CloseStream) Reset() {
 	*x = CloseStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1376,7 @@ func (x *CloseStream) String() string {
 func (*CloseStream) ProtoMessage() {}
 
 func (x *CloseStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1389,7 @@ func (x *CloseStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStream.ProtoReflect.Descriptor instead.
 func (*CloseStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloseStream) GetStreamId() uint32 {
@@ -1527,7 +1409,7 @@ type CloseStreams struct {
 
 func (x *CloseStreams) Reset() {
 	*x = CloseStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1421,7 @@ func (x *CloseStreams) String() string {
 func (*CloseStreams) ProtoMessage() {}
 
 func (x *CloseStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1434,7 @@ func (x *CloseStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStreams.ProtoReflect.Descriptor instead.
 func (*CloseStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseStreams) GetStreamIds() []uint32 {
@@ -1572,7 +1454,7 @@ type UpdateStreams struct {
 
 func (x *UpdateStreams) Reset() {
 	*x = UpdateStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1466,7 @@ func (x *UpdateStreams) String() string {
 func (*UpdateStreams) ProtoMessage() {}
 
 func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1479,7 @@ func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStreams.ProtoReflect.Descriptor instead.
 func (*UpdateStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateStreams) GetUpdates() []*StreamUpdate {
@@ -1625,7 +1507,7 @@ type StreamUpdate struct {
 
 func (x *StreamUpdate) Reset() {
 	*x = StreamUpdate{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1519,7 @@ func (x *StreamUpdate) String() string {
 func (*StreamUpdate) ProtoMessage() {}
 
 func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1532,7 @@ func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamUpdate.ProtoReflect.Descriptor instead.
 func (*StreamUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamUpdate) GetStreamId() uint32 {
@@ -1715,7 +1597,7 @@ type ReportService struct {
 
 func (x *ReportService) Reset() {
 	*x = ReportService{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1609,7 @@ func (x *ReportService) String() string {
 func (*ReportService) ProtoMessage() {}
 
 func (x *ReportService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1622,7 @@ func (x *ReportService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportService.ProtoReflect.Descriptor instead.
 func (*ReportService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportService) GetRecords() []*ServiceRecord {
@@ -1762,7 +1644,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1656,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1669,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceRecord) GetRelayId() uint32 {
@@ -1824,7 +1706,7 @@ type ReportPublishRates struct {
 
 func (x *ReportPublishRates) Reset() {
 	*x = ReportPublishRates{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1718,7 @@ func (x *ReportPublishRates) String() string {
 func (*ReportPublishRates) ProtoMessage() {}
 
 func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1731,7 @@ func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPublishRates.ProtoReflect.Descriptor instead.
 func (*ReportPublishRates) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportPublishRates) GetStreamIds() []uint32 {
@@ -1879,7 +1761,7 @@ type ReportAudiences struct {
 
 func (x *ReportAudiences) Reset() {
 	*x = ReportAudiences{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1773,7 @@ func (x *ReportAudiences) String() string {
 func (*ReportAudiences) ProtoMessage() {}
 
 func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1786,7 @@ func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAudiences.ProtoReflect.Descriptor instead.
 func (*ReportAudiences) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportAudiences) GetAudiences() []*Audience {
@@ -1938,7 +1820,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +1832,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +1845,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Audience) GetStreamId() uint32 {
@@ -2022,7 +1904,7 @@ type RevokeAccounts struct {
 
 func (x *RevokeAccounts) Reset() {
 	*x = RevokeAccounts{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +1916,7 @@ func (x *RevokeAccounts) String() string {
 func (*RevokeAccounts) ProtoMessage() {}
 
 func (x *RevokeAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +1929,7 @@ func (x *RevokeAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAccounts.ProtoReflect.Descriptor instead.
 func (*RevokeAccounts) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeAccounts) GetRevocations() []*Revocation {
@@ -2088,7 +1970,7 @@ type JoinRelay struct {
 
 func (x *JoinRelay) Reset() {
 	*x = JoinRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +1982,7 @@ func (x *JoinRelay) String() string {
 func (*JoinRelay) ProtoMessage() {}
 
 func (x *JoinRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +1995,7 @@ func (x *JoinRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRelay.ProtoReflect.Descriptor instead.
 func (*JoinRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JoinRelay) GetNodeKey() []byte {
@@ -2168,7 +2050,7 @@ type AddStake struct {
 
 func (x *AddStake) Reset() {
 	*x = AddStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2062,7 @@ func (x *AddStake) String() string {
 func (*AddStake) ProtoMessage() {}
 
 func (x *AddStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2075,7 @@ func (x *AddStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStake.ProtoReflect.Descriptor instead.
 func (*AddStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddStake) GetRelayId() uint32 {
@@ -2221,7 +2103,7 @@ type ReduceStake struct {
 
 func (x *ReduceStake) Reset() {
 	*x = ReduceStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2115,7 @@ func (x *ReduceStake) String() string {
 func (*ReduceStake) ProtoMessage() {}
 
 func (x *ReduceStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2128,7 @@ func (x *ReduceStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReduceStake.ProtoReflect.Descriptor instead.
 func (*ReduceStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReduceStake) GetRelayId() uint32 {
@@ -2276,7 +2158,7 @@ type ReplaceNodeKey struct {
 
 func (x *ReplaceNodeKey) Reset() {
 	*x = ReplaceNodeKey{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2170,7 @@ func (x *ReplaceNodeKey) String() string {
 func (*ReplaceNodeKey) ProtoMessage() {}
 
 func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2183,7 @@ func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeKey.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplaceNodeKey) GetRelayId() uint32 {
@@ -2342,7 +2224,7 @@ type UpdateRelay struct {
 
 func (x *UpdateRelay) Reset() {
 	*x = UpdateRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2236,7 @@ func (x *UpdateRelay) String() string {
 func (*UpdateRelay) ProtoMessage() {}
 
 func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2249,7 @@ func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRelay.ProtoReflect.Descriptor instead.
 func (*UpdateRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateRelay) GetRelayId() uint32 {
@@ -2430,7 +2312,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2324,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2337,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetMaintenance) GetRelayId() uint32 {
@@ -2481,7 +2363,7 @@ type LeaveRelay struct {
 
 func (x *LeaveRelay) Reset() {
 	*x = LeaveRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2375,7 @@ func (x *LeaveRelay) String() string {
 func (*LeaveRelay) ProtoMessage() {}
 
 func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2388,7 @@ func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRelay.ProtoReflect.Descriptor instead.
 func (*LeaveRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaveRelay) GetRelayId() uint32 {
@@ -2525,7 +2407,7 @@ type WithdrawStake struct {
 
 func (x *WithdrawStake) Reset() {
 	*x = WithdrawStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[32]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2419,7 @@ func (x *WithdrawStake) String() string {
 func (*WithdrawStake) ProtoMessage() {}
 
 func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[32]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2432,7 @@ func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawStake.ProtoReflect.Descriptor instead.
 func (*WithdrawStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawStake) GetRelayId() uint32 {
@@ -2574,7 +2456,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[33]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2468,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[33]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2481,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransactionResult) GetRejectionCode() RejectionCode {
@@ -2632,14 +2514,6 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"p\n" +
-	"\x10TransactionGroup\x12>\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"i\n" +
-	"\x0eGroupSignature\x12\x1f\n" +
-	"\vsigner_keys\x18\x01 \x01(\fR\n" +
-	"signerKeys\x12\x18\n" +
-	"\adigests\x18\x02 \x01(\fR\adigests\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9d\x13\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
@@ -2842,103 +2716,100 @@ func file_streamjury_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(RejectionCode)(0),            // 0: streamjury.v1.RejectionCode
 	(*Transaction)(nil),           // 1: streamjury.v1.Transaction
-	(*TransactionGroup)(nil),      // 2: streamjury.v1.TransactionGroup
-	(*GroupSignature)(nil),        // 3: streamjury.v1.GroupSignature
-	(*TransactionBody)(nil),       // 4: streamjury.v1.TransactionBody
-	(*Transfer)(nil),              // 5: streamjury.v1.Transfer
-	(*ActivateRules)(nil),         // 6: streamjury.v1.ActivateRules
-	(*ReplaceAdminKey)(nil),       // 7: streamjury.v1.ReplaceAdminKey
-	(*LaunchNetwork)(nil),         // 8: streamjury.v1.LaunchNetwork
-	(*AdmitSponsor)(nil),          // 9: streamjury.v1.AdmitSponsor
-	(*ChangeLedgerMembers)(nil),   // 10: streamjury.v1.ChangeLedgerMembers
-	(*EscrowServiceKey)(nil),      // 11: streamjury.v1.EscrowServiceKey
-	(*StoreReplacedSecrets)(nil),  // 12: streamjury.v1.StoreReplacedSecrets
-	(*CreateStreams)(nil),         // 13: streamjury.v1.CreateStreams
-	(*StreamOrder)(nil),           // 14: streamjury.v1.StreamOrder
-	(*TopUpStream)(nil),           // 15: streamjury.v1.TopUpStream
-	(*CloseStream)(nil),           // 16: streamjury.v1.CloseStream
-	(*CloseStreams)(nil),          // 17: streamjury.v1.CloseStreams
-	(*UpdateStreams)(nil),         // 18: streamjury.v1.UpdateStreams
-	(*StreamUpdate)(nil),          // 19: streamjury.v1.StreamUpdate
-	(*ReportService)(nil),         // 20: streamjury.v1.ReportService
-	(*ServiceRecord)(nil),         // 21: streamjury.v1.ServiceRecord
-	(*ReportPublishRates)(nil),    // 22: streamjury.v1.ReportPublishRates
-	(*ReportAudiences)(nil),       // 23: streamjury.v1.ReportAudiences
-	(*Audience)(nil),              // 24: streamjury.v1.Audience
-	(*RevokeAccounts)(nil),        // 25: streamjury.v1.RevokeAccounts
-	(*JoinRelay)(nil),             // 26: streamjury.v1.JoinRelay
-	(*AddStake)(nil),              // 27: streamjury.v1.AddStake
-	(*ReduceStake)(nil),           // 28: streamjury.v1.ReduceStake
-	(*ReplaceNodeKey)(nil),        // 29: streamjury.v1.ReplaceNodeKey
-	(*UpdateRelay)(nil),           // 30: streamjury.v1.UpdateRelay
-	(*SetMaintenance)(nil),        // 31: streamjury.v1.SetMaintenance
-	(*LeaveRelay)(nil),            // 32: streamjury.v1.LeaveRelay
-	(*WithdrawStake)(nil),         // 33: streamjury.v1.WithdrawStake
-	(*TransactionResult)(nil),     // 34: streamjury.v1.TransactionResult
-	(*SponsorServices)(nil),       // 35: streamjury.v1.SponsorServices
-	(*FlagRelay)(nil),             // 36: streamjury.v1.FlagRelay
-	(*CastVote)(nil),              // 37: streamjury.v1.CastVote
-	(*SentinelRecord)(nil),        // 38: streamjury.v1.SentinelRecord
-	(*WithholdPay)(nil),           // 39: streamjury.v1.WithholdPay
-	(*ReportDeliveryQuality)(nil), // 40: streamjury.v1.ReportDeliveryQuality
-	(*UpdateRuns)(nil),            // 41: streamjury.v1.UpdateRuns
-	(*LedgerMember)(nil),          // 42: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),        // 43: streamjury.v1.StreamSettings
-	(*Period)(nil),                // 44: streamjury.v1.Period
-	(*Revocation)(nil),            // 45: streamjury.v1.Revocation
+	(*TransactionBody)(nil),       // 2: streamjury.v1.TransactionBody
+	(*Transfer)(nil),              // 3: streamjury.v1.Transfer
+	(*ActivateRules)(nil),         // 4: streamjury.v1.ActivateRules
+	(*ReplaceAdminKey)(nil),       // 5: streamjury.v1.ReplaceAdminKey
+	(*LaunchNetwork)(nil),         // 6: streamjury.v1.LaunchNetwork
+	(*AdmitSponsor)(nil),          // 7: streamjury.v1.AdmitSponsor
+	(*ChangeLedgerMembers)(nil),   // 8: streamjury.v1.ChangeLedgerMembers
+	(*EscrowServiceKey)(nil),      // 9: streamjury.v1.EscrowServiceKey
+	(*StoreReplacedSecrets)(nil),  // 10: streamjury.v1.StoreReplacedSecrets
+	(*CreateStreams)(nil),         // 11: streamjury.v1.CreateStreams
+	(*StreamOrder)(nil),           // 12: streamjury.v1.StreamOrder
+	(*TopUpStream)(nil),           // 13: streamjury.v1.TopUpStream
+	(*CloseStream)(nil),           // 14: streamjury.v1.CloseStream
+	(*CloseStreams)(nil),          // 15: streamjury.v1.CloseStreams
+	(*UpdateStreams)(nil),         // 16: streamjury.v1.UpdateStreams
+	(*StreamUpdate)(nil),          // 17: streamjury.v1.StreamUpdate
+	(*ReportService)(nil),         // 18: streamjury.v1.ReportService
+	(*ServiceRecord)(nil),         // 19: streamjury.v1.ServiceRecord
+	(*ReportPublishRates)(nil),    // 20: streamjury.v1.ReportPublishRates
+	(*ReportAudiences)(nil),       // 21: streamjury.v1.ReportAudiences
+	(*Audience)(nil),              // 22: streamjury.v1.Audience
+	(*RevokeAccounts)(nil),        // 23: streamjury.v1.RevokeAccounts
+	(*JoinRelay)(nil),             // 24: streamjury.v1.JoinRelay
+	(*AddStake)(nil),              // 25: streamjury.v1.AddStake
+	(*ReduceStake)(nil),           // 26: streamjury.v1.ReduceStake
+	(*ReplaceNodeKey)(nil),        // 27: streamjury.v1.ReplaceNodeKey
+	(*UpdateRelay)(nil),           // 28: streamjury.v1.UpdateRelay
+	(*SetMaintenance)(nil),        // 29: streamjury.v1.SetMaintenance
+	(*LeaveRelay)(nil),            // 30: streamjury.v1.LeaveRelay
+	(*WithdrawStake)(nil),         // 31: streamjury.v1.WithdrawStake
+	(*TransactionResult)(nil),     // 32: streamjury.v1.TransactionResult
+	(*SponsorServices)(nil),       // 33: streamjury.v1.SponsorServices
+	(*FlagRelay)(nil),             // 34: streamjury.v1.FlagRelay
+	(*CastVote)(nil),              // 35: streamjury.v1.CastVote
+	(*SentinelRecord)(nil),        // 36: streamjury.v1.SentinelRecord
+	(*WithholdPay)(nil),           // 37: streamjury.v1.WithholdPay
+	(*ReportDeliveryQuality)(nil), // 38: streamjury.v1.ReportDeliveryQuality
+	(*UpdateRuns)(nil),            // 39: streamjury.v1.UpdateRuns
+	(*LedgerMember)(nil),          // 40: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 41: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 42: streamjury.v1.Period
+	(*Revocation)(nil),            // 43: streamjury.v1.Revocation
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
-	1,  // 0: streamjury.v1.TransactionGroup.transactions:type_name -> streamjury.v1.Transaction
-	5,  // 1: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
-	8,  // 2: streamjury.v1.TransactionBody.launch_network:type_name -> streamjury.v1.LaunchNetwork
-	9,  // 3: streamjury.v1.TransactionBody.admit_sponsor:type_name -> streamjury.v1.AdmitSponsor
-	10, // 4: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
-	6,  // 5: streamjury.v1.TransactionBody.activate_rules:type_name -> streamjury.v1.ActivateRules
-	7,  // 6: streamjury.v1.TransactionBody.replace_admin_key:type_name -> streamjury.v1.ReplaceAdminKey
-	35, // 7: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
-	13, // 8: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
-	15, // 9: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
-	16, // 10: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
-	22, // 11: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
-	23, // 12: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
-	18, // 13: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
-	17, // 14: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
-	20, // 15: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
-	26, // 16: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
-	27, // 17: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
-	30, // 18: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
-	31, // 19: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
-	32, // 20: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
-	33, // 21: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
-	29, // 22: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
-	28, // 23: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
-	36, // 24: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
-	37, // 25: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
-	38, // 26: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
-	39, // 27: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
-	40, // 28: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	11, // 29: streamjury.v1.TransactionBody.escrow_service_key:type_name -> streamjury.v1.EscrowServiceKey
-	12, // 30: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
-	41, // 31: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
-	25, // 32: streamjury.v1.TransactionBody.revoke_accounts:type_name -> streamjury.v1.RevokeAccounts
-	42, // 33: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	14, // 34: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	43, // 35: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	19, // 36: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	21, // 37: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	44, // 38: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	24, // 39: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	45, // 40: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
-	0,  // 41: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
+	6,  // 1: streamjury.v1.TransactionBody.launch_network:type_name -> streamjury.v1.LaunchNetwork
+	7,  // 2: streamjury.v1.TransactionBody.admit_sponsor:type_name -> streamjury.v1.AdmitSponsor
+	8,  // 3: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
+	4,  // 4: streamjury.v1.TransactionBody.activate_rules:type_name -> streamjury.v1.ActivateRules
+	5,  // 5: streamjury.v1.TransactionBody.replace_admin_key:type_name -> streamjury.v1.ReplaceAdminKey
+	33, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
+	11, // 7: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
+	13, // 8: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
+	14, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
+	20, // 10: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
+	21, // 11: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
+	16, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
+	15, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
+	18, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
+	24, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
+	25, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
+	28, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
+	29, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
+	30, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
+	31, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
+	27, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
+	26, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
+	34, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
+	35, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
+	36, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
+	37, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
+	38, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	9,  // 28: streamjury.v1.TransactionBody.escrow_service_key:type_name -> streamjury.v1.EscrowServiceKey
+	10, // 29: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
+	39, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
+	23, // 31: streamjury.v1.TransactionBody.revoke_accounts:type_name -> streamjury.v1.RevokeAccounts
+	40, // 32: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	12, // 33: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	41, // 34: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	17, // 35: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	19, // 36: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	42, // 37: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	22, // 38: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	43, // 39: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
+	0,  // 40: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2950,7 +2821,7 @@ func file_streamjury_v1_transaction_proto_init() {
 	file_streamjury_v1_runs_proto_init()
 	file_streamjury_v1_court_proto_init()
 	file_streamjury_v1_genesis_proto_init()
-	file_streamjury_v1_transaction_proto_msgTypes[3].OneofWrappers = []any{
+	file_streamjury_v1_transaction_proto_msgTypes[1].OneofWrappers = []any{
 		(*TransactionBody_Transfer)(nil),
 		(*TransactionBody_LaunchNetwork)(nil),
 		(*TransactionBody_AdmitSponsor)(nil),
@@ -2984,15 +2855,15 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_UpdateRuns)(nil),
 		(*TransactionBody_RevokeAccounts)(nil),
 	}
-	file_streamjury_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{}
-	file_streamjury_v1_transaction_proto_msgTypes[18].OneofWrappers = []any{}
+	file_streamjury_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
+	file_streamjury_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_transaction_proto_rawDesc), len(file_streamjury_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,7 @@ type Options struct {
 	Writers      int           `default:"1000" help:"Goroutines that each wait for one write at a time."`
 	Clients      int           `default:"5" help:"Client connections, spread over the nodes and shared by the writers."`
 	Keys         int           `default:"10000" help:"Accounts or keys, chosen with Zipf exponent 1.1."`
+	SharedSigner bool          `help:"The writers of a client pay from one account, and the Zipf keys receive."`
 	CoresPerNode int           `default:"2" help:"Cores of each server process. The load generator gets the others."`
 	Warmup       time.Duration `default:"2s" help:"Load before the measurement."`
 	Duration     time.Duration `default:"10s" help:"Length of each measurement."`

@@ -25,9 +25,9 @@ const (
 // streamjurySystem signs each transfer inside the timed call.
 type streamjurySystem struct {
 	*ledgercluster.Cluster
-	isProfiled bool
-	clients    []*client.Client
-	keys       []client.PrivateKey
+	isProfiled, sharesSigner bool
+	clients                  []*client.Client
+	keys                     []client.PrivateKey
 	// balanceChanges models the ledger from the acknowledgements.
 	balanceChanges []atomic.Int64
 	// recordIndexes has one list for each writer.
@@ -36,7 +36,7 @@ type streamjurySystem struct {
 
 func startStreamjury(ctx context.Context, settings Options, directory string, nodeCores [][]int) (system, error) {
 	s := &streamjurySystem{
-		isProfiled: settings.Profiles != "", balanceChanges: make([]atomic.Int64, settings.Keys), recordIndexes: make([][]uint64, settings.Writers),
+		isProfiled: settings.Profiles != "", sharesSigner: settings.SharedSigner, balanceChanges: make([]atomic.Int64, settings.Keys), recordIndexes: make([][]uint64, settings.Writers),
 	}
 	// The limits are checked as usual, but set above the load: the busiest key signs a sixth of all transfers.
 	config := ledgercluster.Config{
@@ -65,6 +65,9 @@ func startStreamjury(ctx context.Context, settings Options, directory string, no
 
 func (s *streamjurySystem) write(ctx context.Context, writer, key int) error {
 	recipient, amount := rand.N(len(s.keys)), 1+rand.Int64N(1000)
+	if s.sharesSigner {
+		key, recipient = len(s.keys)-1-writer%len(s.clients)%len(s.keys), key
+	}
 	acknowledgement, err := s.clients[writer%len(s.clients)].Submit(ctx, s.keys[key], &apiv1.TransactionBody{
 		Action: &apiv1.TransactionBody_Transfer{Transfer: &apiv1.Transfer{RecipientKey: s.keys[recipient].Public().Bytes(), RecipientChecked: true, Amount: uint64(amount)}},
 	})

@@ -18,8 +18,7 @@ var ErrForged = errors.New("entry is forged")
 // Proposal is a command of the log after the checks that need no state.
 type Proposal struct {
 	Entry
-	group checkedGroup
-	err   error
+	err error
 }
 
 // CheckProposals decodes commands and verifies the signatures of their transactions. It may run beside Machine.Apply.
@@ -29,21 +28,9 @@ func CheckProposals(network protocol.NetworkID, commands [][]byte) []Proposal {
 	var verifiedIndexes []int
 	for index, command := range commands {
 		proposal := &proposals[index]
-		if proposal.Entry, proposal.err = DecodeEntry(command); proposal.err != nil {
-			continue
-		}
-		var err error
-		switch message := proposal.Message; {
-		case message.GroupSignature != nil:
-			err = transaction.VerifyGroup(network, message.GroupSignature)
-		case message.GetGroup() != nil:
-			proposal.group, err = checkGroup(network, message.GetGroup())
-		case len(message.GetTransaction().GetSignature()) > 0:
-			verifier.Add(message.GetTransaction(), proposal.Transaction)
+		if proposal.Entry, proposal.err = DecodeEntry(command); proposal.err == nil && proposal.Message.GetTransaction() != nil {
+			verifier.Add(proposal.Message.GetTransaction(), proposal.Transaction)
 			verifiedIndexes = append(verifiedIndexes, index)
-		}
-		if err != nil {
-			proposal.err = fmt.Errorf("%w: %w", ErrForged, err)
 		}
 	}
 	for position, err := range verifier.Verify() {
@@ -71,21 +58,12 @@ func (m *Machine) ApplyProposal(proposal Proposal) Applied {
 		applied.Result = transaction.NewRejectedResult(err)
 		return applied
 	}
-	if group := proposal.Message.GetGroup(); group != nil {
-		return m.applyGroup(group, proposal.group)
-	}
 	return m.ApplyDecoded(proposal.Entry)
 }
 
 func (m *Machine) checkProposedEntry(entry *apiv1.Entry) error {
 	if entry.GetStartLineage() != nil {
 		return fmt.Errorf("%w: only an administrator starts a lineage, outside the log", ErrForged)
-	}
-	if IsGroupMember(entry) {
-		return fmt.Errorf("%w: %w", ErrForged, transaction.Reject(transaction.BadSignature, "transaction is outside a group, and has no signature of its own"))
-	}
-	if entry.GetGroup() != nil {
-		return m.checkGroupRules()
 	}
 	if seal := entry.GetSealRound(); seal != nil {
 		return m.CheckSealWindows(seal)

@@ -53,15 +53,10 @@ func (m *Machine) ReplayChecked(records [][]byte, allowsLineages bool) (hashes [
 
 // CheckRecorded makes the checks of ApplyProposal for the entry of the next record, but for those of a reveal and a lineage.
 func (m *Machine) CheckRecorded(proposal Proposal) error {
-	switch {
-	case proposal.err != nil:
-		return proposal.err
-	case IsGroupMember(proposal.Message):
-		return m.checkRecordedMember(proposal.Message)
-	case proposal.Message.GetSealRound() != nil:
-		return m.CheckSealWindows(proposal.Message.GetSealRound())
+	if seal := proposal.Message.GetSealRound(); seal != nil && proposal.err == nil {
+		return m.CheckSealWindows(seal)
 	}
-	return nil
+	return proposal.err
 }
 
 func (m *Machine) replayProposal(proposal Proposal, record []byte, allowsLineages bool) (applied Applied, _ error) {

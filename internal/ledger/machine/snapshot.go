@@ -35,7 +35,6 @@ func (m *Machine) CaptureSnapshot() Snapshot {
 		SignedCheckpoint:    m.signedCheckpoint,
 		Lineages:            m.lineages,
 		MemberAdditions:     m.memberAdditions,
-		GroupSignature:      m.groupSignature,
 	}}
 }
 
@@ -80,6 +79,5 @@ func ReadSnapshot(genesis *apiv1.Genesis, curve beacon.Curve, reader *bufio.Read
 		signedCheckpoint:    snapshot.SignedCheckpoint,
 		lineages:            snapshot.Lineages,
 		memberAdditions:     snapshot.MemberAdditions,
-		groupSignature:      snapshot.GroupSignature,
 	}, nil
 }

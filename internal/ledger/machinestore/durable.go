@@ -149,15 +149,10 @@ func (m *Machine) storeApplied(applied *machine.Applied, previousCheckpoint *api
 		isCovered := func(earlier reveal) bool { return earlier.recordIndex < checkpoint.RecordCount }
 		m.unverifiedReveals = append(slices.DeleteFunc(m.unverifiedReveals, isCovered), reveal{checkpoint, applied.RecordIndex})
 	}
-	for _, effect := range applied.ListEffects() {
-		if effect.Record == nil {
-			continue
-		}
-		if err := m.store.AppendHashed(effect.Record, effect.RecordHash); err != nil {
-			return err
-		}
+	if applied.Record == nil {
+		return nil
 	}
-	return nil
+	return m.store.AppendHashed(applied.Record, applied.RecordHash)
 }
 
 // Verify implements replica.StateMachine. A revealed round is a majority's signature of its own history, so it is valid

@@ -6,7 +6,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
-	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -21,13 +20,11 @@ const maxRecordedEntries = 1 << 20
 func readRecordedEntries(store *historystore.Store) recordedEntries {
 	entries := recordedEntries{}
 	store.ScanSurplusRecords(func(encoded []byte) bool {
-		record, entry := new(apiv1.HistoryRecord), new(apiv1.Entry)
-		if record.UnmarshalVT(encoded) != nil || entry.UnmarshalVT(record.Entry) != nil {
+		record := new(apiv1.HistoryRecord)
+		if record.UnmarshalVT(encoded) != nil {
 			return false
 		}
-		if !machine.IsGroupMember(entry) { // A command that equals such an entry is forged.
-			entries[sha256.Sum256(record.Entry)] = struct{}{}
-		}
+		entries[sha256.Sum256(record.Entry)] = struct{}{}
 		return len(entries) < maxRecordedEntries
 	})
 	return entries

@@ -36,20 +36,6 @@ func (s *service) screenSigners(ctx context.Context, batch *submission) error {
 	return nil
 }
 
-// answerRepeats answers the transactions up to the first that is no repeat.
-func (s *service) answerRepeats(batch *submission) (isComplete bool) {
-	s.ledger.read(func(ledger *state.State) {
-		for index, checked := range batch.checked {
-			result := ledger.GetRepeatResult(checked)
-			if isComplete = result != nil; !isComplete {
-				return
-			}
-			batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: result}
-		}
-	})
-	return isComplete
-}
-
 // screenOnState selects nothing when it returns a refusal, which is one that it cannot make final.
 func (s *service) screenOnState(batch *submission, isCurrent bool) (provisionalRefusal error) {
 	now := s.getLatestClock()

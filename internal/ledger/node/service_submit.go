@@ -42,8 +42,6 @@ func newSubmitter(limits Limits) *submitter {
 
 // submission is one Submit call. A transaction is open until it has an acknowledgement.
 type submission struct {
-	// group is nil if each of transactions has its own signature.
-	group            *apiv1.TransactionGroup
 	transactions     []*apiv1.Transaction
 	checked          []transaction.Checked
 	classes          []signerClass
@@ -57,33 +55,21 @@ func (b *submission) reject(index int, err error) {
 	b.acknowledgements[index] = &apiv1.Acknowledgement{Result: transaction.NewRejectedResult(err)}
 }
 
-func (b *submission) acknowledge(firstIndex int, applied machine.Applied) (wasUnpaid bool) {
-	for offset, effect := range applied.ListEffects() {
-		code := effect.Result.GetRejectionCode()
-		b.acknowledgements[firstIndex+offset] = &apiv1.Acknowledgement{Result: effect.Result, RecordIndex: effect.RecordIndex, IsUnrecorded: effect.Record == nil && code != 0}
-		wasUnpaid = wasUnpaid || code == transaction.FeeUnpaid
-	}
-	return wasUnpaid
-}
-
 func (s *service) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
-	batch, check := &submission{transactions: request.Transactions}, s.checkSignatures
-	if request.Group != nil {
-		batch, check = &submission{group: request.Group, transactions: request.Group.Transactions}, s.checkGroup
-	}
-	count := len(batch.transactions)
+	count := len(request.Transactions)
 	if count == 0 || count > rpc.MaxBatchTransactions {
 		return nil, newError(connect.CodeInvalidArgument, "request has %d transactions, expected 1 to %d", count, rpc.MaxBatchTransactions)
 	}
 	if err := s.requireQuorum(); err != nil {
 		return nil, err
 	}
-	// No signature covers an unknown field, so anyone could add one, and the signer would pay for its size.
-	for _, signed := range batch.transactions {
-		signed.ProtoReflect().SetUnknown(nil)
+	acceptsShared := s.ledger.summary.Load().view.RulesVersion >= transaction.SharedSignatureRulesVersion
+	batch := &submission{
+		transactions:     request.Transactions,
+		classes:          make([]signerClass, count),
+		acknowledgements: make([]*apiv1.Acknowledgement, count),
 	}
-	batch.classes, batch.acknowledgements = make([]signerClass, count), make([]*apiv1.Acknowledgement, count)
-	if err := check(ctx, batch); err != nil {
+	if err := s.checkSignatures(ctx, batch); err != nil {
 		return nil, err
 	}
 	if err := s.waitForFirstSeal(ctx, batch.checked); err != nil {
@@ -98,7 +84,7 @@ func (s *service) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*ap
 		}
 	}
 	s.metrics.countTransactions(batch.acknowledgements)
-	return &apiv1.SubmitResponse{Acknowledgements: batch.acknowledgements}, nil
+	return &apiv1.SubmitResponse{Acknowledgements: batch.acknowledgements, AcceptsSharedSignatures: acceptsShared}, nil
 }
 
 func (s *service) checkSignatures(ctx context.Context, batch *submission) error {
@@ -106,35 +92,16 @@ func (s *service) checkSignatures(ctx context.Context, batch *submission) error 
 		return err
 	}
 	defer s.submitter.verifiers.Release(1)
+	// No signature covers an unknown field, so anyone could add one, and the signer would pay for its size.
+	for _, signed := range batch.transactions {
+		signed.ProtoReflect().SetUnknown(nil)
+	}
 	var errs []error
 	batch.checked, errs = transaction.CheckBatch(s.networkID, batch.transactions)
 	for index, err := range errs {
 		if err != nil {
 			batch.reject(index, err)
 		}
-	}
-	return nil
-}
-
-// checkGroup answers a group of repeats without verifying it: their results are public, and every transaction comes a second
-// time for its confirmation.
-func (s *service) checkGroup(ctx context.Context, batch *submission) (err error) {
-	if version := s.ledger.summary.Load().view.RulesVersion; version < machine.GroupRulesVersion {
-		return newError(connect.CodeInvalidArgument, "group needs rules %d, and the ledger has rules %d", machine.GroupRulesVersion, version)
-	}
-	batch.group.ProtoReflect().SetUnknown(nil)
-	if batch.checked, err = transaction.DecodeGroup(batch.group); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	if s.answerRepeats(batch) {
-		return nil
-	}
-	if err := s.submitter.verifiers.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.submitter.verifiers.Release(1)
-	if err := transaction.VerifyGroup(s.networkID, transaction.DescribeGroup(batch.group)); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return nil
 }
@@ -149,34 +116,16 @@ func (s *service) limitSigners(_ context.Context, batch *submission) error {
 	return nil
 }
 
-// command is one proposal, which answers the transactions from firstIndex on.
-type command struct {
-	encoded    []byte
-	firstIndex int
-}
-
-// encodeCommands lets a group into the log only whole, because its signature lists transactions that would not pay for that.
-func (b *submission) encodeCommands() (commands []command, _ error) {
-	if selectedCount := len(b.selectedIndexes); b.group != nil && selectedCount == len(b.transactions) {
-		return []command{{encoded: machine.EncodeGroup(b.group)}}, nil
-	} else if b.group != nil && selectedCount > 0 {
-		return nil, newError(connect.CodeInvalidArgument, "only %d of the group's %d transactions can enter the log", selectedCount, len(b.transactions))
-	}
-	for _, index := range b.selectedIndexes {
-		commands = append(commands, command{machine.EncodeTransaction(b.transactions[index]), index})
-	}
-	return commands, nil
-}
-
 // replicate proposes the selected transactions and waits until this node has applied them.
 func (s *service) replicate(ctx context.Context, batch *submission) error {
-	commands, err := batch.encodeCommands()
-	if len(commands) == 0 {
-		return err
+	commands := make([][]byte, len(batch.transactions))
+	var commandCount, commandBytes int64
+	for _, index := range batch.selectedIndexes {
+		commands[index] = machine.EncodeTransaction(batch.transactions[index])
+		commandCount, commandBytes = commandCount+1, commandBytes+int64(len(commands[index]))
 	}
-	var commandBytes int64
-	for _, proposed := range commands {
-		commandBytes += int64(len(proposed.encoded))
+	if commandCount == 0 {
+		return nil
 	}
 	if err := s.submitter.pendingBytes.Acquire(ctx, commandBytes); err != nil {
 		return err
@@ -184,16 +133,25 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 	var remaining atomic.Int64
 	var failure atomic.Pointer[error]
 	var wasUnpaid atomic.Bool
-	remaining.Store(int64(len(commands)))
+	remaining.Store(commandCount)
 	reservedUnits := batch.reservedUnits
 	batch.reservedUnits = nil
 	done := make(chan struct{})
-	for _, proposed := range commands {
-		s.replica.Submit(proposed.encoded, func(result any, err error) {
+	for index, command := range commands {
+		if command == nil {
+			continue
+		}
+		s.replica.Submit(command, func(result any, err error) {
 			if err != nil {
 				failure.Store(new(err))
-			} else if batch.acknowledge(proposed.firstIndex, result.(machine.Applied)) {
-				wasUnpaid.Store(true)
+			} else {
+				applied := result.(machine.Applied)
+				batch.acknowledgements[index] = &apiv1.Acknowledgement{
+					Result: applied.Result, RecordIndex: applied.RecordIndex, IsUnrecorded: applied.Record == nil && applied.Result.GetRejectionCode() != 0,
+				}
+				if applied.Result.GetRejectionCode() == transaction.FeeUnpaid {
+					wasUnpaid.Store(true)
+				}
 			}
 			if remaining.Add(-1) == 0 {
 				s.submitter.pendingBytes.Release(commandBytes)

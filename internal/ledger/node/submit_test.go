@@ -171,7 +171,6 @@ func TestConcurrentSubmissionsShareASignatureWhereTheRulesAllowIt(t *testing.T) 
 		for _, payer := range payers {
 			cluster.Fund(payer.Public(), 1<<30)
 		}
-		// A node declines each group with the unknown signer, and no other caller notices that.
 		const callerCount, callCount = 100, 5
 		var callers sync.WaitGroup
 		for caller := range callerCount + 1 {
@@ -198,15 +197,15 @@ func TestConcurrentSubmissionsShareASignatureWhereTheRulesAllowIt(t *testing.T) 
 		require.NoError(t, err)
 		var export bytes.Buffer
 		require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
-		groupCount := 0
+		sharingCount := 0
 		_, err = verifier.Verify(cluster.NewContext(), &export, verifier.Options{OnEvent: func(recordIndex uint64, event *apiv1.Event) {
 			proof, err := cluster.Client.GetInclusionProof(cluster.NewContext(), recordIndex)
 			require.NoError(t, err)
-			if entry, _, _ := history.DecodeRecord(proof.Record); entry.GroupSignature != nil {
-				groupCount++
+			if entry, _, _ := history.DecodeRecord(proof.Record); len(entry.GetTransaction().GetSignature()) > identity.SignatureSize {
+				sharingCount++
 			}
 		}})
 		require.NoError(t, err)
-		require.Equal(t, rulesVersion == 4, groupCount > 0)
+		require.Equal(t, rulesVersion == 4, sharingCount > 0)
 	}
 }

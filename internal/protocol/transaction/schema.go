@@ -216,6 +216,9 @@ func (c *Checked) decodeBody(encoded []byte) error {
 // ParseAsVersion1 returns the transaction as rules 1 see it: every later field is an unknown field. A non-nil error is
 // a *Rejection.
 func ParseAsVersion1(checked Checked) (Checked, error) {
+	if checked.sharesSignature {
+		return parseAsVersion(checked, 1)
+	}
 	if checked.usage.requiredVersion <= 1 {
 		return checked, nil
 	}
@@ -236,7 +239,11 @@ func ParseAsVersion2(checked Checked) (Checked, error) { return parseAsVersion(c
 func ParseAsVersion3(checked Checked) (Checked, error) { return parseAsVersion(checked, 3) }
 
 func parseAsVersion(checked Checked, version uint32) (Checked, error) {
-	if required := checked.usage.requiredVersion; required > version {
+	required := checked.usage.requiredVersion
+	if checked.sharesSignature {
+		required = max(required, SharedSignatureRulesVersion)
+	}
+	if required > version {
 		return Checked{}, Reject(Malformed, "the transaction needs rules %d, which the admin has not activated on this network", required)
 	}
 	return ParseStrictly(checked)

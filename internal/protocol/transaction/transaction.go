@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -29,11 +31,12 @@ const (
 type Checked struct {
 	Signer identity.PublicKey
 	Body   *apiv1.TransactionBody
-	// Size is the length in bytes of the encoded Transaction, unknown fields included.
+	// Size is the length in bytes of the encoded Transaction, with unknown fields, and without the path of a shared signature.
 	Size int
 
-	encodedBody []byte
-	usage       fieldUsage
+	encodedBody     []byte
+	usage           fieldUsage
+	sharesSignature bool
 }
 
 // NewChecked returns what Decode would for a signed form of body. It is for simulations, which sign nothing.
@@ -83,8 +86,9 @@ func Decode(transaction *apiv1.Transaction) (Checked, error) {
 		return Checked{}, Reject(Malformed, "signer_key: %v", err)
 	}
 	checked := Checked{Signer: signer, Size: transaction.SizeVT()}
-	if len(transaction.Signature) == 0 {
-		checked.Size += signatureFieldSize
+	if signature, path := splitSignature(transaction); path != nil {
+		checked.Size -= protowire.SizeBytes(len(transaction.Signature)) - protowire.SizeBytes(len(signature))
+		checked.sharesSignature = true
 	}
 	checked.usage.hasUnknownField = len(transaction.ProtoReflect().GetUnknown()) > 0
 	if err := checked.decodeBody(transaction.Body); err != nil {

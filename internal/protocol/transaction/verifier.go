@@ -45,43 +45,58 @@ func (c *digestCache) add(digest protocol.Hash) {
 
 // Verifier checks the signatures of many transactions at once. It is not safe for concurrent use.
 type Verifier struct {
-	network    protocol.NetworkID
-	batch      identity.BatchVerifier
-	addedCount int
-	batched    []batchedTransaction
-	buffer     []byte
+	network protocol.NetworkID
+	batch   identity.BatchVerifier
+	added   []addedTransaction
+	// positions has the index in batch of each distinct signature, by the digest of it and of what it signs.
+	positions map[protocol.Hash]int
+	buffer    []byte
 }
 
-type batchedTransaction struct {
-	index  int
+type addedTransaction struct {
 	signer identity.PublicKey
-	digest protocol.Hash
+	// position is -1 for a signature that is known to be valid.
+	position int
 }
 
 // NewVerifier returns a verifier for one call of Verify.
 func NewVerifier(network protocol.NetworkID) *Verifier {
-	return &Verifier{network: network, batch: identity.NewBatchVerifier(signerKeys)}
+	return &Verifier{network: network, batch: identity.NewBatchVerifier(signerKeys), positions: map[protocol.Hash]int{}}
 }
 
 // Add takes a transaction and the result of its Decode.
 func (v *Verifier) Add(transaction *apiv1.Transaction, decoded Checked) {
-	v.buffer = append(append(v.buffer[:0], v.network[:]...), decoded.Signer[:]...)
-	v.buffer = append(protowire.AppendBytes(v.buffer, transaction.Signature), transaction.Body...)
-	if digest := sha256.Sum256(v.buffer); !verifiedDigests.contains(digest) {
-		v.batch.Add(decoded.Signer, transactionDomain, v.network, transaction.Body, transaction.Signature)
-		v.batched = append(v.batched, batchedTransaction{v.addedCount, decoded.Signer, digest})
+	domain, payload := transactionDomain, transaction.Body
+	signature, path := splitSignature(transaction)
+	if path != nil {
+		root := computeRoot(payload, path)
+		domain, payload = sharedDomain, root[:]
 	}
-	v.addedCount++
+	v.buffer = protowire.AppendString(append(append(v.buffer[:0], v.network[:]...), decoded.Signer[:]...), string(domain))
+	v.buffer = append(protowire.AppendBytes(v.buffer, signature), payload...)
+	digest := sha256.Sum256(v.buffer)
+	position, isBatched := v.positions[digest]
+	if !isBatched {
+		if position = -1; !verifiedDigests.contains(digest) {
+			position = len(v.positions)
+			v.positions[digest] = position
+			v.batch.Add(decoded.Signer, domain, v.network, payload, signature)
+		}
+	}
+	v.added = append(v.added, addedTransaction{decoded.Signer, position})
 }
 
 // Verify returns nil or a *Rejection for each transaction, in the order of Add.
 func (v *Verifier) Verify() []error {
-	errs := make([]error, v.addedCount)
-	for position, isValid := range v.batch.Verify() {
-		if added := v.batched[position]; isValid {
-			verifiedDigests.add(added.digest)
-		} else {
-			errs[added.index] = Reject(BadSignature, "signature does not verify for signer %s on network %s", added.signer, v.network)
+	errs, isValid := make([]error, len(v.added)), v.batch.Verify()
+	for digest, position := range v.positions {
+		if isValid[position] {
+			verifiedDigests.add(digest)
+		}
+	}
+	for index, added := range v.added {
+		if added.position >= 0 && !isValid[added.position] {
+			errs[index] = Reject(BadSignature, "signature does not verify for signer %s on network %s", added.signer, v.network)
 		}
 	}
 	return errs
