@@ -1,6 +1,10 @@
 package transaction
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -11,7 +15,17 @@ func Check(network protocol.NetworkID, transaction *apiv1.Transaction) (Checked,
 	if err != nil {
 		return Checked{}, err
 	}
-	if !checked.Signer.Verify(transactionDomain, network, transaction.Body, transaction.Signature) {
+	domain, payload, signature := transactionDomain, transaction.Body, transaction.Signature
+	if size := len(signature); size > 64 && size <= 64+7*32 && size%32 == 0 {
+		hash := sha256.Sum256(append([]byte{0}, payload...))
+		for sibling := range slices.Chunk(signature[64:], 32) {
+			children := [][]byte{hash[:], sibling}
+			slices.SortFunc(children, bytes.Compare)
+			hash = sha256.Sum256(slices.Concat([]byte{1}, children[0], children[1]))
+		}
+		domain, payload, signature = "transaction-tree", hash[:], signature[:64]
+	}
+	if !checked.Signer.Verify(domain, network, payload, signature) {
 		return Checked{}, Reject(BadSignature, "signature does not verify for signer %s on network %s", checked.Signer, network)
 	}
 	return checked, nil
