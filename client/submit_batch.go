@@ -18,7 +18,7 @@ import (
 const (
 	// A batch leaves when it is full, or holds one in pipelineDepth of the client's running submissions. So a lone caller never
 	// waits, and callers that one response has released together also return together.
-	pipelineDepth = 2
+	pipelineDepth = 4
 	// maxBatchDelay bounds the wait for them.
 	maxBatchDelay = time.Millisecond
 	// fullBatchSize is large enough to amortize a request and a signature. Larger batches would move through

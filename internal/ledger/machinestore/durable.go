@@ -50,7 +50,6 @@ type Machine struct {
 	membersSource     *apiv1.BeaconState
 	unverifiedReveals []reveal
 	recorded          recordedEntries
-	earlyChecks       earlyChecks
 }
 
 // reveal is a signed checkpoint, and the index of the record that holds its signature.
@@ -80,7 +79,7 @@ func Open(config Config) (*Machine, error) {
 	if err := store.UseColdDirectory(config.Retention.ColdDirectory); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	return &Machine{config: config, machine: initial, store: store, earlyChecks: earlyChecks{network: config.getNetworkID(), byIndex: map[uint64]earlyCheck{}}}, nil
+	return &Machine{config: config, machine: initial, store: store}, nil
 }
 
 // Close closes the history store.
@@ -93,8 +92,8 @@ func (m *Machine) GetMachine() *machine.Machine { return m.machine }
 func (m *Machine) GetHistory() *historystore.Store { return m.store }
 
 // Apply implements replica.StateMachine. Each result is a machine.Applied.
-func (m *Machine) Apply(index uint64, commands [][]byte) ([]any, error) {
-	return m.ApplyBatch(m.CheckBatch(index, commands))
+func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
+	return m.ApplyBatch(m.CheckBatch(commands))
 }
 
 // Batch is the commands of one log entry, after the checks that need no state.
@@ -105,9 +104,9 @@ type Batch struct {
 }
 
 // CheckBatch is the part of Apply that may run beside reads.
-func (m *Machine) CheckBatch(index uint64, commands [][]byte) Batch {
+func (m *Machine) CheckBatch(commands [][]byte) Batch {
 	unrecorded := m.recorded.takeCommands(commands)
-	return Batch{proposals: m.earlyChecks.takeProposals(index, unrecorded), commands: commands, unrecorded: unrecorded}
+	return Batch{proposals: checkInParallel(m.machine.GetState().GetNetworkID(), unrecorded), commands: commands, unrecorded: unrecorded}
 }
 
 // ApplyBatch is the rest of Apply.

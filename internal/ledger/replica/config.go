@@ -47,8 +47,6 @@ type Config struct {
 	OnDirect func(from protocol.ReplicaID, payload []byte)
 	// OnDigest is like OnDirect, for peers' BroadcastDigest.
 	OnDigest func(from protocol.ReplicaID, digest *replicapb.StateDigest)
-	// OnAppend receives the commands of each entry that enters the log, which need not be committed later. It must not block.
-	OnAppend func(index uint64, commands [][]byte)
 	// OnFault is Applier.OnFault. The default is none.
 	OnFault func(proposerID protocol.ReplicaID, reason error)
 
@@ -89,9 +87,6 @@ func (c Config) applyDefaults() Config {
 	}
 	if c.OnDirect == nil {
 		c.OnDirect = func(protocol.ReplicaID, []byte) {}
-	}
-	if c.OnAppend == nil {
-		c.OnAppend = func(uint64, [][]byte) {}
 	}
 	if c.OnDigest == nil {
 		c.OnDigest = func(protocol.ReplicaID, *replicapb.StateDigest) {}

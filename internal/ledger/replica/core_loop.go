@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -85,13 +83,6 @@ func (r *Replica) dispatchOutput() {
 			r.signIntroduction(introduction)
 		}
 		r.transport.Send(envelope)
-	}
-	for _, write := range output.Writes {
-		for _, entry := range write.Entries {
-			if commands, _ := consensus.DecodeCommands(entry.Data); len(commands) > 0 && entry.GetType() == raftpb.EntryNormal {
-				r.config.OnAppend(entry.GetIndex(), commands)
-			}
-		}
 	}
 	for _, offer := range output.SnapshotOffers {
 		r.postApplyJob(func() { r.startTransfer(offer) })

@@ -16,7 +16,7 @@ func Check(network protocol.NetworkID, transaction *apiv1.Transaction) (Checked,
 		return Checked{}, err
 	}
 	domain, payload, signature := transactionDomain, transaction.Body, transaction.Signature
-	if size := len(signature); size > 64 && size <= 64+7*32 && size%32 == 0 {
+	if size := len(signature); size > 64 && size <= 64+6*32 && size%32 == 0 {
 		hash := sha256.Sum256(append([]byte{0}, payload...))
 		for sibling := range slices.Chunk(signature[64:], 32) {
 			children := [][]byte{hash[:], sibling}

@@ -21,7 +21,7 @@ const (
 	// MaxSharingCount is the number of transactions that can share a signature.
 	MaxSharingCount = 1 << maxPathLength
 
-	maxPathLength                 = 7
+	maxPathLength                 = 6
 	sharedDomain  identity.Domain = "transaction-tree"
 )
 
@@ -78,10 +78,21 @@ func splitSignature(signed *apiv1.Transaction) (signature, path []byte) {
 	return signed.Signature, nil
 }
 
-func computeRoot(body, path []byte) protocol.Hash {
-	root := hashLeaf(body)
-	for ; len(path) > 0; path = path[sha256.Size:] {
-		root = hashPair(root, protocol.Hash(path))
+// rootComputer remembers the last pair of each level, which neighboring transactions of a tree mostly share.
+type rootComputer [maxPathLength]struct {
+	children [2]protocol.Hash
+	parent   protocol.Hash
+	isSet    bool
+}
+
+func (c *rootComputer) computeRoot(body, path []byte) protocol.Hash {
+	node := hashLeaf(body)
+	for level := range len(path) / sha256.Size {
+		last, sibling := &c[level], protocol.Hash(path[level*sha256.Size:])
+		if !last.isSet || last.children != [2]protocol.Hash{node, sibling} && last.children != [2]protocol.Hash{sibling, node} {
+			last.isSet, last.children, last.parent = true, [2]protocol.Hash{node, sibling}, hashPair(node, sibling)
+		}
+		node = last.parent
 	}
-	return root
+	return node
 }

@@ -23,7 +23,7 @@ func signShared(t *testing.T, count int) []*apiv1.Transaction {
 }
 
 func TestTransactionWithASharedSignatureVerifiesAloneAndPaysTheSameFee(t *testing.T) {
-	for _, count := range []int{1, 2, 3, 100, transaction.MaxSharingCount} {
+	for _, count := range []int{1, 2, 3, 50, transaction.MaxSharingCount} {
 		for _, signed := range signShared(t, count) {
 			checked, err := transaction.Check(network, signed)
 			require.NoError(t, err)

@@ -50,6 +50,7 @@ type Verifier struct {
 	added   []addedTransaction
 	// positions has the index in batch of each distinct signature, by the digest of it and of what it signs.
 	positions map[protocol.Hash]int
+	roots     rootComputer
 	buffer    []byte
 }
 
@@ -69,7 +70,7 @@ func (v *Verifier) Add(transaction *apiv1.Transaction, decoded Checked) {
 	domain, payload := transactionDomain, transaction.Body
 	signature, path := splitSignature(transaction)
 	if path != nil {
-		root := computeRoot(payload, path)
+		root := v.roots.computeRoot(payload, path)
 		domain, payload = sharedDomain, root[:]
 	}
 	v.buffer = protowire.AppendString(append(append(v.buffer[:0], v.network[:]...), decoded.Signer[:]...), string(domain))
