@@ -72,6 +72,9 @@ func (p *Publisher) followRoutes(previous *view.Snapshot) {
 
 func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	changed, removed := snapshot.DiffRoutes(previous)
+	if previous != nil && snapshot.Status.GetLaunchTimeMs() != previous.Status.GetLaunchTimeMs() { // Every Route frame states it.
+		changed, _ = snapshot.DiffRoutes(nil)
+	}
 	hadCachedNames := p.hasCachedNames.Load()
 	if previous != nil && p.view.IsConnected() {
 		p.hasCachedNames.Store(false)
@@ -169,6 +172,7 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requ
 	}
 	frame, err := wire.SignRoute(p.config.Key, p.config.Ledger.NetworkID(), p.scopes[id], &apiv1.Route{
 		StreamId: uint32(id), LedgerTimeMs: p.snapshot.Status.GetTimeMs(), RouteVersion: route.GetRouteVersion(), Relays: route.GetRelays(),
+		LaunchTimeMs: p.snapshot.Status.GetLaunchTimeMs(),
 	})
 	if err != nil {
 		p.config.Logger.Warn("subscribers need an issuer to follow the route", "stream", route.GetName(), "error", err)

@@ -31,7 +31,7 @@ type payloadKey struct {
 // grant is an issuer's Grant, which package issuerclient has validated.
 type grant struct {
 	// Grant lacks the payload keys and the relays. The next two fields hold them in a third of the memory. The relays, their
-	// version and the ledger's time may come from a later Route frame.
+	// version, the ledger's time and the launch time may come from a later Route frame.
 	*apiv1.Grant
 	payloadKeys   []payloadKey
 	encodedRelays []byte
@@ -69,7 +69,7 @@ func newGrant(message *apiv1.Grant, now time.Time) *grant {
 func (g *grant) GetRouteVersion() uint64 { return g.GetRoute().GetRouteVersion() }
 
 func (g *grant) setRelays(date wire.DatedRoute, relays []*apiv1.RelayEndpoint) {
-	g.LedgerTimeMs, g.Route.RouteVersion = date.GetLedgerTimeMs(), date.GetRouteVersion()
+	g.LedgerTimeMs, g.Route.RouteVersion, g.LaunchTimeMs = date.GetLedgerTimeMs(), date.GetRouteVersion(), date.GetLaunchTimeMs()
 	g.encodedRelays, _ = (&apiv1.StreamRoute{Relays: relays}).MarshalVT() // Decoded fields always marshal.
 }
 

@@ -204,7 +204,7 @@ func (s *Subscription) handleRoute(frame wire.Frame) {
 	if err != nil || s.endErr != nil || !wire.IsNextRoute(signed, previous, s.getTime().Add(previous.clockOffset)) || !s.client.getVerifier(previous).IsRouteSigned(frame) {
 		return
 	}
-	if s.grant = previous.replaceRelays(signed); s.grant.hasSameRelays(previous) {
+	if s.grant = previous.replaceRelays(signed); s.grant.hasSameRelays(previous) && signed.GetLaunchTimeMs() == previous.GetLaunchTimeMs() {
 		return
 	}
 	s.updateLastTicketsLocked(previous, s.grant)

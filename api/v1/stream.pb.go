@@ -753,11 +753,13 @@ func (x *Status) GetStalled() bool {
 type Route struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// The ledger's time in the publisher's view. It orders two routes, also a Grant's, and route_version breaks a tie.
+	// The ledger's time in the publisher's view. It orders two routes, also a Grant's, and route_version and then launch_time_ms break a tie.
 	LedgerTimeMs int64  `protobuf:"varint,2,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
 	RouteVersion uint64 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	// One endpoint for each position.
-	Relays        []*RelayEndpoint `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []*RelayEndpoint `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	// As in Grant. The launch is a change of every route.
+	LaunchTimeMs  int64 `protobuf:"varint,5,opt,name=launch_time_ms,json=launchTimeMs,proto3" json:"launch_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +820,13 @@ func (x *Route) GetRelays() []*RelayEndpoint {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *Route) GetLaunchTimeMs() int64 {
+	if x != nil {
+		return x.LaunchTimeMs
+	}
+	return 0
 }
 
 // Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
@@ -1398,12 +1407,13 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12%\n" +
 	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"(\n" +
 	"\x06Status\x12\x18\n" +
-	"\astalled\x18\x01 \x01(\bR\astalledJ\x04\b\x02\x10\x03\"\xa5\x01\n" +
+	"\astalled\x18\x01 \x01(\bR\astalledJ\x04\b\x02\x10\x03\"\xcb\x01\n" +
 	"\x05Route\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12$\n" +
 	"\x0eledger_time_ms\x18\x02 \x01(\x03R\fledgerTimeMs\x12#\n" +
 	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x124\n" +
-	"\x06relays\x18\x04 \x03(\v2\x1c.streamjury.v1.RelayEndpointR\x06relays\"M\n" +
+	"\x06relays\x18\x04 \x03(\v2\x1c.streamjury.v1.RelayEndpointR\x06relays\x12$\n" +
+	"\x0elaunch_time_ms\x18\x05 \x01(\x03R\flaunchTimeMs\"M\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\tredundant\x18\x02 \x01(\bH\x00R\tredundant\x88\x01\x01B\f\n" +

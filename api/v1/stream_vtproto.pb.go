@@ -232,6 +232,7 @@ func (m *Route) CloneVT() *Route {
 	r.StreamId = m.StreamId
 	r.LedgerTimeMs = m.LedgerTimeMs
 	r.RouteVersion = m.RouteVersion
+	r.LaunchTimeMs = m.LaunchTimeMs
 	if rhs := m.Relays; rhs != nil {
 		tmpContainer := make([]*RelayEndpoint, len(rhs))
 		for k, v := range rhs {
@@ -692,6 +693,9 @@ func (this *Route) EqualVT(that *Route) bool {
 				return false
 			}
 		}
+	}
+	if this.LaunchTimeMs != that.LaunchTimeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1454,6 +1458,11 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LaunchTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaunchTimeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Relays) > 0 {
 		for iNdEx := len(m.Relays) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Relays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2136,6 +2145,9 @@ func (m *Route) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LaunchTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaunchTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3526,6 +3538,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaunchTimeMs", wireType)
+			}
+			m.LaunchTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaunchTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

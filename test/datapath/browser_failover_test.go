@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -239,4 +240,15 @@ func TestBrowserFollowsRouteChangesWithoutAnIssuer(t *testing.T) {
 			require.Equal(t, 1, p.getStatistic("grantCount"))
 		})
 	}
+}
+
+func TestBrowserLearnsOfTheLaunchWithoutAGrant(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	p.publishToAllRelays(1, 8)
+	p.launchAndDropBatches(p.startReading(browserOptions{"token": p.newToken(issuer.Claims{WithholdingLimit: 10})}))
+	payloads := p.publishBatches(10)
+	require.NoError(t, p.publisher.Close())
+	p.requirePayloads(payloads)
+	p.closeSubscription()
+	require.Equal(t, []int{1, 1}, []int{p.getStatistic("withholdingReceiptCount"), p.getStatistic("grantCount")})
 }

@@ -1,11 +1,13 @@
 package datapath_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -39,6 +41,35 @@ func TestOnlyBilledSubscriberWithholdsPay(t *testing.T) {
 		subscription.Close()
 		require.Equal(t, expected, subscription.GetStats().WithholdingReceipts)
 	}
+}
+
+func TestSubscriberLearnsOfTheLaunchWithoutAGrant(t *testing.T) {
+	n := startNetwork(t, longEpochOptions)
+	n.publishToAllRelays(1, 8)
+	request := n.newRequest()
+	request.Token = n.newToken(issuer.Claims{WithholdingLimit: 10})
+	subscription := n.subscribeWith(request)
+	n.launchAndDropBatches(n.relays[subscription.GetStats().PrimaryRelay])
+	payloads := n.publishBatches(10)
+	require.NoError(t, n.publisher.Close())
+	n.requireMessages(subscription, payloads)
+	subscription.Close()
+	require.EqualValues(t, 1, subscription.GetStats().WithholdingReceipts)
+	require.EqualValues(t, 1, subscription.GetStats().Grants)
+}
+
+// launchAndDropBatches returns once primary has sent the Route frame of the launch.
+func (n *testNetwork) launchAndDropBatches(primary *testRelay) {
+	var hasSentLaunch atomic.Bool
+	primary.setFilter(func(frame wire.Frame) []byte {
+		if frame.Type() == wire.TypeRoute {
+			route, _ := frame.DecodeRoute()
+			hasSentLaunch.Store(route.GetLaunchTimeMs() != 0)
+		}
+		return filterBatches(dropFrame)(frame)
+	})
+	n.ledger.Launch()
+	n.ledger.WaitUntil("the primary has sent the launch time", hasSentLaunch.Load)
 }
 
 func TestIssuerAcceptsTheLastReceiptOfAClosedStream(t *testing.T) {

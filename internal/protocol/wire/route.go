@@ -21,11 +21,13 @@ const (
 type DatedRoute interface {
 	GetLedgerTimeMs() int64
 	GetRouteVersion() uint64
+	GetLaunchTimeMs() int64
 }
 
 // IsLaterRoute orders two routes of one stream by the ledger's time first, because a restore of the ledger repeats versions.
 func IsLaterRoute(route, other DatedRoute) bool {
-	return cmp.Or(cmp.Compare(route.GetLedgerTimeMs(), other.GetLedgerTimeMs()), cmp.Compare(route.GetRouteVersion(), other.GetRouteVersion())) > 0
+	return cmp.Or(cmp.Compare(route.GetLedgerTimeMs(), other.GetLedgerTimeMs()), cmp.Compare(route.GetRouteVersion(), other.GetRouteVersion()),
+		cmp.Compare(route.GetLaunchTimeMs(), other.GetLaunchTimeMs())) > 0
 }
 
 // IsNextRoute is IsLaterRoute, except that it is false for a route that is dated further ahead than a generation may be.

@@ -26,8 +26,6 @@ const (
 	minTicketLifetime = ticket.MinLifetime
 	// publisherClockTolerance widens the hours of a grant's payload keys.
 	publisherClockTolerance = 5 * time.Minute
-	// launchRenewalDivisor shortens the time to a billed subscriber's renewal before the launch, because receipts need the epochs.
-	launchRenewalDivisor = 10
 )
 
 // getMaxLeaseDuration returns the longest lifetime of a grant's first ticket. Subscribers renew after about two epochs.
@@ -106,9 +104,6 @@ func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, reque
 		return nil, err
 	}
 	grant.LaunchTimeMs, grant.LedgerTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), routes.Status.GetTimeMs(), !i.config.View.IsConnected()
-	if grant.MinReceiptMillionths > 0 && grant.LaunchTimeMs == 0 {
-		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/launchRenewalDivisor)))
-	}
 	return grant, nil
 }
 

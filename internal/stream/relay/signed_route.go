@@ -23,7 +23,8 @@ func (r *signedRoute) isRepeatedBy(route *apiv1.Route) bool {
 		return false
 	}
 	held := r.decodeRoute()
-	return held.GetRouteVersion() == route.GetRouteVersion() && slices.EqualFunc(held.GetRelays(), route.GetRelays(), isSameEndpoint)
+	return held.GetRouteVersion() == route.GetRouteVersion() && held.GetLaunchTimeMs() == route.GetLaunchTimeMs() &&
+		slices.EqualFunc(held.GetRelays(), route.GetRelays(), isSameEndpoint)
 }
 
 // receiveRoute ignores the route of a stream that the link's key does not publish, as the publisher's next Ack shows.

@@ -13,11 +13,11 @@ import { createStream, encodeTicket, type Stream } from "../wire/ticket.js";
 import { Verifier } from "../wire/verifier.js";
 
 /** The relays of a grant, or of a publisher's Route frame. */
-export type DatedRelays = Pick<SignedRoute, "ledgerTimeMs" | "routeVersion" | "relays">;
+export type DatedRelays = Pick<SignedRoute, "ledgerTimeMs" | "routeVersion" | "launchTimeMs" | "relays">;
 
 /** Orders two routes of one stream by the ledger's time first, because a restore of the ledger repeats versions. */
 export function isLaterRoute(route: DatedRelays, other: DatedRelays): boolean {
-  return route.ledgerTimeMs === other.ledgerTimeMs ? route.routeVersion > other.routeVersion : route.ledgerTimeMs > other.ledgerTimeMs;
+  return (route.ledgerTimeMs - other.ledgerTimeMs || route.routeVersion - other.routeVersion || route.launchTimeMs - other.launchTimeMs) > 0n;
 }
 
 /** An issuer's well-formed grant, with its times on the monotonic clock. */
@@ -103,12 +103,12 @@ export class Grant {
   }
 
   get datedRelays(): DatedRelays {
-    return { ledgerTimeMs: this.message.ledgerTimeMs, routeVersion: this.route.routeVersion, relays: this.route.relays };
+    return { ledgerTimeMs: this.message.ledgerTimeMs, routeVersion: this.route.routeVersion, launchTimeMs: this.message.launchTimeMs, relays: this.route.relays };
   }
 
   /** Returns this grant with other relays, as the successor of previous. */
-  replaceRelays({ ledgerTimeMs, routeVersion, relays }: DatedRelays, previous: Grant): Grant {
-    return new Grant({ ...this.message, ledgerTimeMs }, { ...this.route, routeVersion, relays }, this.ticket, this.stream, this.receivedAt, previous);
+  replaceRelays({ ledgerTimeMs, routeVersion, launchTimeMs, relays }: DatedRelays, previous: Grant): Grant {
+    return new Grant({ ...this.message, ledgerTimeMs, launchTimeMs }, { ...this.route, routeVersion, relays }, this.ticket, this.stream, this.receivedAt, previous);
   }
 
   /** Keeps the later relays of previous, unless the key that may have signed them has been replaced. */

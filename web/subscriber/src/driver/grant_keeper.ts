@@ -83,7 +83,7 @@ export class GrantKeeper {
     this.scheduleRenewal();
   }
 
-  /** Takes the relays of a publisher's Route frame, and returns the resulting grant if they differ. A frame that does not verify is no fault: the grant may lack its key. */
+  /** Takes the relays of a publisher's Route frame, and returns the resulting grant if they or the launch time differ. A frame that does not verify is no fault: the grant may lack its key. */
   async applyRoute(frame: Frame): Promise<Grant | undefined> {
     const { verifier } = this.credentials.grant;
     const route = await verifier.verifyRoute(frame);
@@ -93,7 +93,7 @@ export class GrantKeeper {
     const grant = previous.replaceRelays(route, previous);
     this.listener.handleRenewal(previous, grant);
     this.current = { grant, ticket };
-    return grant.hasNewRelays ? grant : undefined;
+    return grant.hasNewRelays || route.launchTimeMs !== previous.message.launchTimeMs ? grant : undefined;
   }
 
   getTicket(relayId: number): Ticket {
