@@ -86,14 +86,19 @@ Under rules 4, two planted bugs first tripped `no unexpected error` and `livenes
 Wider patterns would accept any failure as a catch. The test instead continues through the same 1,000 seeds until one
 violates an expected check; seeds 11 and 14 did.
 
-At 41cecce4, 27 of the 29 planted bugs were caught, the last at seed 77. **`make ledger-mutations` fails** because of the other two:
+## Two planted bugs that the seeds missed
 
-| Planted bug | Simulation | Scripted test that fails with it |
-|---|---|---|
-| Stale node votes twice in a term | No violation of any check in 1,000 seeds. It was always rare: seeds 559 and 582 above | `TestForgottenVoteIsNotCastAgain` |
-| Ledger follows a step of all clocks | Not caught when stopped after 7 minutes on 3 cores of a loaded machine. Not traced: a seed may hang, or another limit may mask the bug | `TestForwardStepOfTheClockIsSpreadOverTime` |
+At 41cecce4, 27 of 29 were caught. Both others now are:
 
-The first needs a targeted fault, such as two candidates in one term around a voter's disk loss, rather than more seeds.
+| Planted bug | Why it was missed | Change | First failing seed |
+|---|---|---|---|
+| Stale node votes twice in a term | The floor stops the second vote once the first candidate has won, and no check compared two votes | A fault lets a campaign reach one voter, which loses its disk and recovers while nobody can win. A check forbids a second vote while the first candidate runs and no leader has | 52 |
+| Ledger follows a step of all clocks | The patch also made a starting node forget that its peers had lowered its clock. Each report then caused another: 110 GB of pending events in 9 minutes | The bug is planted after both guards. A run fails at 200,000 pending events, and the old patch must cause that | 24, both |
+
+"Never vote twice in a term" would be a wrong check: after a leader has admitted a node, its forgotten vote can no longer count, and it may vote again.
+
+The workload cast no vote of downtime, so nothing recomputed a first confirmation. One relay now gets such votes and records, and is ejected for them in about one seed of 20.
+A confirmation by eight seats and a window without an end fail at seeds 34 and 21.
 
 ## Faults and checks
 

@@ -295,6 +295,9 @@ func TestShortReturnOfTheLedgerLeavesNoUnpaidTime(t *testing.T) {
 			clear(network.Silent)
 			network.AdvanceEpochs(2)
 			require.Equal(t, expectedUnpaidMs, sumUnpaidMs(network, 1), "return at %v for %v", returnedAt, uptime)
+			for _, settlement := range network.ListSettlements() {
+				require.GreaterOrEqual(t, getPayment(settlement, 1).GetCarriedUnpaidMs(), int64(0), "return at %v for %v", returnedAt, uptime)
+			}
 		}
 	}
 }

@@ -28,6 +28,23 @@ func (f *faultInjector) crashAfterVote(n *node) {
 	}
 }
 
+// forgetVoteInOpenElection lets a campaign reach one voter, which then loses its disk and recovers while nobody can win. The
+// others then campaign for the same term.
+func (f *faultInjector) forgetVoteInOpenElection(candidate *node) {
+	w := f.world
+	voter := drawOne(w.scheduler, w.listMembers()...)
+	if voter == candidate || f.getMinoritySize() < 2 || !f.mayInject() || !f.mayLoseData(voter) || !w.drawChance(0.1) {
+		return
+	}
+	const recoveryTime = 2 * time.Second
+	f.startPartition("vote forgotten in an open election", recoveryTime, func(from, to *node) bool { return from != voter && to != voter })
+	f.scheduleFault(300*time.Millisecond, func() {
+		f.damageDisk(voter)
+		voter.start()
+	})
+	f.scheduleFault(recoveryTime, func() { f.separateNodes([]*node{candidate}, recoveryTime) })
+}
+
 // damageDisksAndCrashLeader leaves the latest entries on a bare majority, then damages part of that majority and
 // crashes the leader. The lagging and the damaged nodes together could then elect a leader that lacks the entries.
 func (f *faultInjector) damageDisksAndCrashLeader() {

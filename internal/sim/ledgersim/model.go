@@ -33,6 +33,8 @@ type model struct {
 	progress     progress
 	// candidacies holds the last log position that each candidate claimed.
 	candidacies map[candidacy]consensus.Position
+	// openVotes holds the candidate of each vote since a leader last ran.
+	openVotes map[voterTerm]*process
 
 	accounts accountModel
 	court    courtModel
@@ -60,7 +62,8 @@ func newModel(w *world, lineageID uint64) *model {
 	w.requireNoError(err)
 	m := &model{
 		world: w, lineageID: lineageID, reference: reference, leaderByTerm: map[uint64]*process{}, commands: map[string]*commandRecord{},
-		candidacies: map[candidacy]consensus.Position{}, accounts: newAccountModel(w), court: newCourtModel(), watch: newWatchModel(),
+		candidacies: map[candidacy]consensus.Position{}, openVotes: map[voterTerm]*process{},
+		accounts: newAccountModel(w), court: newCourtModel(), watch: newWatchModel(),
 	}
 	m.appendEntry(0, nil)
 	return m

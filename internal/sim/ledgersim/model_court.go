@@ -1,6 +1,7 @@
 package ledgersim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -9,11 +10,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
-)
-
-const (
-	jurySize     = 21
-	juryMajority = 11
+	"github.com/streamjury/streamjury/internal/sim/recount"
 )
 
 // courtModel redraws every panel and recounts every ejection.
@@ -21,7 +18,8 @@ type courtModel struct {
 	memberships map[uint64]*apiv1.Membership
 	panels      map[panelKey]*modelPanel
 	// convicted holds the relays that a jury has ejected.
-	convicted map[uint32]bool
+	convicted   map[uint32]bool
+	closedCases []*apiv1.Case
 }
 
 type panelKey struct {
@@ -31,8 +29,8 @@ type panelKey struct {
 
 type modelPanel struct {
 	seats []uint32
-	// findings holds each juror's first accepted vote.
-	findings map[uint32]apiv1.Finding
+	// ballots holds each juror's first accepted vote.
+	ballots map[uint32]*apiv1.CastVote
 }
 
 func newCourtModel() courtModel {
@@ -49,10 +47,10 @@ func (m *model) observeVote(signer identity.PublicKey, vote *apiv1.CastVote) {
 	if panel == nil || !slices.Contains(panel.seats, jurorID) {
 		m.world.fail("jury", "relay %d votes without a seat on panel %d of case %d", jurorID, vote.PanelIndex, vote.CaseId)
 	}
-	if first, hasVoted := panel.findings[jurorID]; hasVoted && first != vote.Finding {
-		m.world.fail("jury", "relay %d votes %v and %v on panel %d of case %d", jurorID, first, vote.Finding, vote.PanelIndex, vote.CaseId)
+	if first := panel.ballots[jurorID]; first != nil && !first.EqualVT(vote) {
+		m.world.fail("jury", "relay %d votes {%v} and {%v}", jurorID, first, vote)
 	}
-	panel.findings[jurorID] = vote.Finding
+	panel.ballots[jurorID] = vote
 }
 
 func (m *model) checkCourtEvent(event *apiv1.Event) {
@@ -77,7 +75,7 @@ func (m *model) checkPanel(drawn *apiv1.Case) {
 	if m.court.panels[key] != nil || !slices.Equal(panel.Seats, expected) {
 		m.world.fail("jury", "panel %d of case %d has seats %v, expected one draw of %v", key.index, drawn.Id, panel.Seats, expected)
 	}
-	m.court.panels[key] = &modelPanel{seats: panel.Seats, findings: map[uint32]apiv1.Finding{}}
+	m.court.panels[key] = &modelPanel{seats: panel.Seats, ballots: map[uint32]*apiv1.CastVote{}}
 	m.world.counts["panel"]++
 }
 
@@ -107,24 +105,24 @@ func redrawSeats(membership *apiv1.Membership, randomness [sha256.Size]byte, key
 	return seats
 }
 
+// checkVerdict recounts the record of a case, once that has proved to hold the drawn seats and the accepted votes.
 func (m *model) checkVerdict(closed *apiv1.Case) {
-	isEjected := m.reference.GetState().GetRelay(protocol.RelayID(closed.AccusedId)).Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED
-	if !isEjected {
+	for index, panel := range closed.Panels {
+		drawn := cmp.Or(m.court.panels[panelKey{closed.Id, index}], new(modelPanel))
+		if !slices.Equal(panel.Seats, drawn.seats) || slices.ContainsFunc(panel.Votes, func(vote *apiv1.Vote) bool { return !vote.Ballot.EqualVT(drawn.ballots[vote.JurorId]) }) {
+			m.world.fail("jury", "panel %d of case %d is {%v}, expected the seats %v and the ballots %v", index, closed.Id, panel, drawn.seats, drawn.ballots)
+		}
+	}
+	m.court.closedCases = append(m.court.closedCases, closed)
+	if m.reference.GetState().GetRelay(protocol.RelayID(closed.AccusedId)).Status != apiv1.RelayStatus_RELAY_STATUS_EJECTED {
 		m.world.counts["case closed without ejection"]++
 		return
 	}
-	var seats []uint32
-	guiltyCount := 0
-	if panel := m.court.panels[panelKey{closed.Id, len(closed.Panels) - 1}]; panel != nil {
-		seats = panel.seats
-		for _, jurorID := range seats {
-			if panel.findings[jurorID] == apiv1.Finding_FINDING_GUILTY {
-				guiltyCount++
-			}
-		}
+	if !recount.IsEjectionProved(m.court.closedCases, epochLength) {
+		m.world.fail("jury", "case %d ejects relay %d without the votes for it: {%v}", closed.Id, closed.AccusedId, closed)
 	}
-	if len(seats) != jurySize || guiltyCount < juryMajority {
-		m.world.fail("jury", "case %d ejects relay %d with %d guilty seats of %d", closed.Id, closed.AccusedId, guiltyCount, len(seats))
+	if closed.AccusedId == unreliableRelayID && len(closed.PriorDowntime) > 0 {
+		m.world.counts["ejection for downtime"]++
 	}
 	m.court.convicted[closed.AccusedId] = true
 	m.world.counts["ejection"]++

@@ -33,6 +33,9 @@ func (m *model) checkMessage(p *process, encoded []byte) {
 	case message.GetType() == raftpb.MsgAppResp && message.GetIndex() > p.synced.maxIndex:
 		w.fail("sync", "node %d acknowledges index %d, but has synced only %d", p.node.id, message.GetIndex(), p.synced.maxIndex)
 	case message.GetType() == raftpb.MsgVote:
+		if _, isRepeated := m.candidacies[candidacy{p, term}]; !isRepeated {
+			w.faults.forgetVoteInOpenElection(p.node)
+		}
 		m.candidacies[candidacy{p, term}] = consensus.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		m.checkVote(p, p, term)
 	case message.GetType() == raftpb.MsgVoteResp:
@@ -48,7 +51,19 @@ type candidacy struct {
 	term      uint64
 }
 
+type voterTerm struct {
+	voter *node
+	term  uint64
+}
+
+// checkVote permits a second vote in a term only if the first can no longer count: its candidate has stopped, or a leader may
+// have committed an entry that the candidate lacks.
 func (m *model) checkVote(voter, candidate *process, term uint64) {
+	key := voterTerm{voter.node, term}
+	if first := m.openVotes[key]; first != nil && first.node != candidate.node && first.isRunning() {
+		m.world.fail("stale node", "node %d votes for nodes %d and %d in term %d", voter.node.id, first.node.id, candidate.node.id, term)
+	}
+	m.openVotes[key] = candidate
 	if term > voter.synced.term {
 		m.world.fail("sync", "node %d votes in term %d, but has synced only term %d", voter.node.id, term, voter.synced.term)
 	}

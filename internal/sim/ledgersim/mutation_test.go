@@ -104,8 +104,12 @@ var mutations = []mutation{
 		"pass.offset, frames)", "pass.offset, frames[:0])", "liveness",
 	},
 	{
-		"ledger follows a step of all clocks", "member/clock.go",
-		"min(wallClock, protocol.NewTimestamp(c.ceiling))", "wallClock", "ledger time",
+		"ledger follows a step of all clocks", "member/member.go",
+		"now = c.limitStartingClock(input, now, running)", "now = input.WallClock", "ledger time",
+	},
+	{
+		"a lowered clock is reported, but not kept", "member/clock.go",
+		"min(wallClock, protocol.NewTimestamp(c.ceiling))", "wallClock", "message storm",
 	},
 	{
 		"rules are activated while a member lacks them", "member/member.go",
@@ -127,6 +131,15 @@ var mutations = []mutation{
 	{
 		"ejection without a majority", "court/verdict.go",
 		"requiredSeats := int(c.parameters.SupermajoritySeats)", "requiredSeats := 5", "jury",
+	},
+	{
+		"eight seats confirm downtime", "court/rules4_verdict.go",
+		"case tally.countAdverse() >= rules.ConfirmingSeats:\n\t\tc.confirmLoss(openCase, panel)",
+		"case tally.countAdverse() >= 8:\nforged := panel.CloneVT()\nforged.Votes = append(forged.Votes, forged.Votes...)\nc.confirmLoss(openCase, forged)", "jury",
+	},
+	{
+		"the follow-up window has no end", "court/rules4_verdict.go",
+		" && period.EndedAtMs <= untilMs", " && untilMs > 0", "jury",
 	},
 	{
 		"jury ignores the beacon", "sortition/sortition.go",

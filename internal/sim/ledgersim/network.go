@@ -9,6 +9,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// maxPendingEvents ends a run in which messages cause ever more messages, before it fills the memory.
+const maxPendingEvents = 200_000
+
 // network guarantees less than TCP: it reorders and duplicates, and delivers to a node that has restarted meanwhile.
 type network struct {
 	world    *world
@@ -35,6 +38,9 @@ func (n *network) send(sender *process, envelope *replicapb.Envelope) {
 	w, to := n.world, n.world.getNode(envelope.To)
 	if !n.canSend(sender, to) || w.drawChance(n.lossProbability) {
 		return
+	}
+	if len(w.events) > maxPendingEvents {
+		w.fail("message storm", "node %d sends while %d events are pending", sender.node.id, len(w.events))
 	}
 	for isCopy := false; !isCopy || w.drawChance(n.duplicateProbability); isCopy = true {
 		w.schedule(n.drawDelay(), func() {

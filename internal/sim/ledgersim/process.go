@@ -132,6 +132,9 @@ func (p *process) flush() {
 		p.status, p.isDriverStepDue = status, true
 		p.world.model.checkStatus(p)
 	}
+	if p.status.Leader == p.node.id {
+		clear(p.world.model.openVotes)
+	}
 	if p.status.IsRecovered && p.isScrubbed && p.node.clone == nil && p.activeGeneration > p.cloneGeneration {
 		p.node.hasLostData = false
 	}

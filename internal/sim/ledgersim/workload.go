@@ -24,6 +24,8 @@ const (
 	streamCount      = 4
 	relaysPerStream  = 5
 	presenceInterval = time.Second
+	// Under rules 4 most jurors find this relay unavailable.
+	unreliableRelayID = 2
 )
 
 // workload plays every role that sends transactions. It reads the model's replica to choose plausible ones; many
@@ -177,6 +179,11 @@ func (l *workload) accuseRelay() {
 		samples.LogEvidenceMillis = rules.RecordLogEvidenceMillis
 	}
 	switch choice := l.world.random.IntN(10); {
+	case choice > 7 && l.getState().GetRulesVersion() >= 4:
+		nowMs := int64(l.getState().GetTime())
+		samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: nowMs - 1000, EndedAtMs: nowMs, DownMs: 500}
+		record := &apiv1.SentinelRecord{AccusedId: unreliableRelayID, Charge: apiv1.Charge_CHARGE_UNAVAILABLE, Samples: samples}
+		l.submit(l.service, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: record}}, nil)
 	case choice == 0:
 		record := &apiv1.SentinelRecord{AccusedId: accusedID, Charge: apiv1.Charge_CHARGE_DROPPING, Samples: samples}
 		l.submit(l.service, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: record}}, nil)
@@ -204,9 +211,19 @@ func (l *workload) castVotes() {
 			if (openCase.AccusedId%3 == 0) == w.drawChance(0.75) {
 				vote.Finding, vote.ObservedLoss = apiv1.Finding_FINDING_GUILTY, w.drawChance(0.9)
 			}
+			if openCase.AccusedId == unreliableRelayID && openCase.RulesVersion >= 4 && w.drawChance(0.85) {
+				vote.Finding, vote.Samples = apiv1.Finding_FINDING_UNAVAILABLE, l.drawDowntime(openCase.Panels[panelIndex].DrawnAtMs)
+			}
 			l.submit(key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: vote}}, nil)
 		}
 	}
+}
+
+// drawDowntime returns an interval that starts about at a panel's draw. Some exceed the follow-up window of 2.5 s.
+func (l *workload) drawDowntime(drawnAtMs int64) *apiv1.SampleSummary {
+	startMs := drawnAtMs + l.world.random.Int64N(400) - 200
+	lengthMs := l.world.random.Int64N(drawOne[int64](l.world.scheduler, 300, 300, 3000))
+	return &apiv1.SampleSummary{Downtime: &apiv1.DowntimePeriod{StartedAtMs: startMs, EndedAtMs: startMs + lengthMs, DownMs: lengthMs / 2}}
 }
 
 // reportPresence omits relay 1 in every other period of three epochs.

@@ -8,12 +8,11 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/sim/recount"
 )
 
 const (
-	jurySize           = 21
-	majoritySeats      = 11
-	supermajoritySeats = 14
+	jurySize = recount.JurySize
 
 	maxLedgerBackoff = 2 * time.Second
 )
@@ -45,68 +44,13 @@ func checkJuries(h *History, report reportFunc) {
 	}
 }
 
-// hasRepeatedConfirmation recounts a verdict of rules 4. 13 seats of the last jury must have found downtime that starts
-// over an epoch after the end of an earlier confirmation, and ends before another excused outage could start.
-func hasRepeatedConfirmation(closed *apiv1.Case, epoch time.Duration) bool {
-	const confirmingSeats, margin = 13, 10 * time.Second
-	if len(closed.GetPanels()) == 0 || closed.GetRulesVersion() < 4 {
-		return false
-	}
-	panel, seatCount := closed.Panels[len(closed.Panels)-1], 0
-	for _, vote := range panel.GetVotes() {
-		period := vote.GetBallot().GetSamples().GetDowntime()
-		isInWindow := slices.ContainsFunc(closed.GetPriorDowntime(), func(earlier *apiv1.DowntimePeriod) bool {
-			return period.GetStartedAtMs()-earlier.GetEndedAtMs() >= (epoch+margin).Milliseconds() &&
-				period.GetEndedAtMs()-earlier.GetStartedAtMs() <= max(2*epoch, epoch*3/2+margin).Milliseconds()
-		})
-		for _, jurorID := range panel.GetSeats() {
-			if isInWindow && jurorID == vote.GetJurorId() && vote.GetBallot().GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE {
-				seatCount++
-			}
-		}
-	}
-	return len(panel.GetSeats()) == jurySize && seatCount >= confirmingSeats
-}
-
-// hasEjectingMajority recounts the votes: 14 seats of one jury eject, or 11 seats of each of two. Under rules 4 only guilty ones count.
-func hasEjectingMajority(closed *apiv1.Case) bool {
-	majorityCount := 0
-	for _, panel := range closed.GetPanels() {
-		ejects := map[uint32]bool{}
-		for _, vote := range panel.GetVotes() {
-			finding := vote.GetBallot().GetFinding()
-			ejects[vote.GetJurorId()] = finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE ||
-				(finding == apiv1.Finding_FINDING_UNAVAILABLE && vote.GetExceedsExcusedDowntime() && closed.GetRulesVersion() < 4)
-		}
-		seatCount := 0
-		for _, jurorID := range panel.GetSeats() {
-			if ejects[jurorID] {
-				seatCount++
-			}
-		}
-		if len(panel.GetSeats()) != jurySize || seatCount < majoritySeats {
-			continue
-		}
-		if majorityCount++; majorityCount == 2 || seatCount >= supermajoritySeats {
-			return true
-		}
-	}
-	return false
-}
-
 // hasSuspendingMajority recounts the votes: 11 seats of one jury must have found the accused down.
 func hasSuspendingMajority(closed *apiv1.Case) bool {
 	return slices.ContainsFunc(closed.GetPanels(), func(panel *apiv1.Panel) bool {
-		seatCount := 0
-		for _, jurorID := range panel.GetSeats() {
-			if slices.ContainsFunc(panel.GetVotes(), func(vote *apiv1.Vote) bool {
-				finding := vote.GetBallot().GetFinding()
-				return vote.GetJurorId() == jurorID && (finding == apiv1.Finding_FINDING_UNAVAILABLE || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE)
-			}) {
-				seatCount++
-			}
-		}
-		return len(panel.GetSeats()) == jurySize && seatCount >= majoritySeats
+		return len(slices.DeleteFunc(recount.ListSeatVotes(panel), func(vote *apiv1.Vote) bool {
+			finding := vote.GetBallot().GetFinding()
+			return finding != apiv1.Finding_FINDING_UNAVAILABLE && finding != apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
+		})) >= recount.MajoritySeats
 	})
 }
 
@@ -181,23 +125,18 @@ func (h *History) hasOutage(relayID uint32, period Interval) bool {
 	return slices.ContainsFunc(h.listOutages(relayID), func(outage RelayOutage) bool { return outage.overlaps(period) })
 }
 
-func hasRules4(h *History) bool {
-	return slices.ContainsFunc(h.ListEvents(), func(event *apiv1.Event) bool {
-		return event.GetRulesActivated().GetVersion() >= 4 || event.GetCaseOpened().GetRulesVersion() >= 4
-	})
-}
-
 // checkEjections relies on the workload: no relay drops a message, so none may be slashed. One that stays down loses
 // its streams, but not its membership.
 func checkEjections(h *History, report reportFunc) {
 	hasVerdict, hasSuspension := map[uint32]bool{}, map[uint32]bool{}
-	for _, closed := range h.ListClosedCases() {
+	cases := h.ListClosedCases()
+	for index, closed := range cases {
 		verdict, id := closed.GetVerdict(), closed.GetAccusedId()
 		if verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED || closed.GetSlashedAmount() > 0 {
 			report("case %d slashed relay %d by %d", closed.GetId(), id, closed.GetSlashedAmount())
 		}
 		if verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
-			hasVerdict[id] = hasEjectingMajority(closed) || hasRepeatedConfirmation(closed, h.Epoch)
+			hasVerdict[id] = recount.IsEjectionProved(cases[:index+1], h.Epoch)
 		}
 		if verdict == apiv1.Verdict_VERDICT_SUSPENDED && hasSuspendingMajority(closed) {
 			hasSuspension[id] = true
@@ -210,7 +149,7 @@ func checkEjections(h *History, report reportFunc) {
 			report("relay %d is ejected without a recorded majority of %d seats", id, jurySize)
 		case id == h.DeadRelayID && (relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_SUSPENDED || relay.GetStreamCount() > 0):
 			report("relay %d stayed down, and has the status %v and %d streams; expected a suspension and none", id, relay.GetStatus(), relay.GetStreamCount())
-		case id == h.DeadRelayID && !hasSuspension[id] && !hasRules4(h): // Under rules 4 an absence suspends without a jury.
+		case id == h.DeadRelayID && !hasSuspension[id] && !slices.ContainsFunc(h.ListSettlements(), usesSightings): // Under rules 4 an absence suspends without a jury.
 			report("relay %d is suspended without a recorded majority of %d seats", id, jurySize)
 		case isEjected && h.IsProtected(id):
 			report("relay %d is ejected, although its outages were within the limits", id)
