@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/role"
 	"github.com/streamjury/streamjury/internal/sim/runner"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
+	"github.com/streamjury/streamjury/internal/sim/timing"
 	"github.com/streamjury/streamjury/scenarios"
 )
 
@@ -143,6 +144,7 @@ func (c *mergeCommand) Run() error {
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return err
 	}
+	timing.WriteStages(os.Stdout, report.SummarizeStages(partials))
 	return writeReport(c.Out, partials)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/sim/report"
 	"github.com/streamjury/streamjury/internal/sim/runner"
+	"github.com/streamjury/streamjury/internal/sim/timing"
 	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
@@ -103,6 +104,8 @@ func TestRunOnThreeMachinesMergesIntoOneReport(t *testing.T) {
 	require.EqualValues(t, 60, result.ConnectedSubscriptionCount)
 	require.Equal(t, 2, result.EpochsSettled)
 	require.Positive(t, result.OwedCount)
+	require.EqualValues(t, 60, result.SetupJoin.Count)
+	require.Len(t, result.Stages, len(timing.ListStages()))
 	require.Equal(t, 1.0, result.Droppers[0].MeasuredDropFraction)
 }
 

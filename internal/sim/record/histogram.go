@@ -22,6 +22,12 @@ const (
 	HistogramPauseStall HistogramName = "pause_stall"
 )
 
+// A join lasts from the call of Subscribe to its return: in the storm of the set-up, or later.
+const (
+	HistogramSetupJoin HistogramName = "setup_join"
+	HistogramLaterJoin HistogramName = "later_join"
+)
+
 // HistogramTimerDelay is the lateness of a periodic timer in each subscriber process, which no fault pauses.
 const HistogramTimerDelay HistogramName = "timer_delay"
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
+	"github.com/streamjury/streamjury/internal/sim/timing"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
@@ -36,6 +37,7 @@ type Partial struct {
 	ProcessCounts   map[plan.Role]int `json:"process_counts"`
 	Measurements    *Measurements     `json:"measurements"`
 	LedgerDowntimes []LedgerDowntime  `json:"ledger_downtimes,omitempty"`
+	Timing          *timing.Record    `json:"timing,omitempty"`
 	// Coordinator is set only on the coordinator's machine.
 	Coordinator *CoordinatorRecord `json:"coordinator,omitempty"`
 }

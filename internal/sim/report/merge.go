@@ -9,6 +9,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
+	"github.com/streamjury/streamjury/internal/sim/timing"
 )
 
 // run is the union of a run's partial results.
@@ -50,8 +51,18 @@ func New(partials []*record.Partial) (*Report, error) {
 		return nil, err
 	}
 	report := merged.measureRun()
+	report.Stages = SummarizeStages(partials)
 	merged.checkPromises(report)
 	return report, nil
+}
+
+// SummarizeStages also accepts the partials of a run that failed in its set-up.
+func SummarizeStages(partials []*record.Partial) []timing.StageSummary {
+	records := map[int]*timing.Record{}
+	for _, partial := range partials {
+		records[partial.Machine] = partial.Timing
+	}
+	return timing.SummarizeStages(records)
 }
 
 func mergePartials(partials []*record.Partial) (*run, error) {

@@ -20,6 +20,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	writeRow("network", "%d relays, %d streams, %d subscribers; %d processes; machines: %d",
 		r.RelayCount, r.StreamCount, r.SubscriberCount, r.ProcessCount, r.MachineCount)
 	writeRow("traffic", "%.0f published/s, %.0f deliveries/s, %.0f deliveries per CPU-second", r.PublishedPerS, r.DeliveriesPerS, r.DeliveriesPerCPUSecond)
+	writeRow("joins", "%d of %d in the set-up, p50 %.0f ms, p99 %.0f ms; %d later, p50 %.0f ms, p99 %.0f ms", r.ConnectedSubscriptionCount, r.SubscriptionCount,
+		r.SetupJoin.P50Ms, r.SetupJoin.P99Ms, r.LaterJoin.Count, r.LaterJoin.P50Ms, r.LaterJoin.P99Ms)
 	writeRow("delivery", "p50 %.1f ms, p99 %.1f ms; %d of %d owed messages received", r.DeliveryP50Ms, r.DeliveryP99Ms, r.ReceivedCount, r.OwedCount)
 	if len(r.Phases) > 1 {
 		for _, phase := range r.Phases {

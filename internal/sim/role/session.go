@@ -29,8 +29,8 @@ type session struct {
 	planned workload.Subscriber
 	client  *subscriber.Client
 	account string
-	// isPaced marks a subscription that exists when the process starts.
-	isPaced bool
+	// isInitial marks a subscription that exists when the process starts.
+	isInitial bool
 
 	obligation obligation
 	// missingCount is the number of owed messages that have not arrived.
@@ -105,27 +105,37 @@ func (s *session) subscribe(ctx context.Context) (*subscriber.Subscription, erro
 	if isFromSetup {
 		host.recorder.AddToCounter(record.CounterSubscriptions, 1)
 	}
-	if s.isPaced {
+	if s.isInitial {
 		defer host.connecting.Done()
-		defer host.acquireConnectSlot(ctx)()
 	}
 	token, err := host.newToken(s.account, s.planned.IsBilled)
 	if err != nil {
 		return nil, err
 	}
 	source := subscriber.Source{IssuerAddress: host.plan.GetIssuer(s.stream.Index).Address, ServiceKey: host.serviceKey, StreamName: s.stream.GetName()}
-	for {
+	for startedAt := time.Now(); ; {
 		subscription, err := s.client.Subscribe(ctx, subscriber.Request{
 			Source: source, Token: token, DisableReceipts: !s.planned.SignsReceipts, UseWebSocket: s.planned.UsesWebSocket,
 		})
-		if err == nil && isFromSetup {
-			host.recorder.AddToCounter(record.CounterConnected, 1)
+		if err == nil {
+			s.recordJoin(isFromSetup, time.Since(startedAt))
 		}
 		// An issuer that has just started may not know the stream yet.
 		if !errors.Is(err, subscriber.ErrUnknownStream) || retry.Sleep(ctx, retry.AddJitter(time.Second)) != nil {
 			return subscription, err
 		}
 	}
+}
+
+func (s *session) recordJoin(isFromSetup bool, duration time.Duration) {
+	s.host.recorder.Update(func(measurements *record.Measurements) {
+		name := record.HistogramLaterJoin
+		if isFromSetup {
+			name = record.HistogramSetupJoin
+			measurements.Counters[record.CounterConnected]++
+		}
+		measurements.EnsureHistogram(name).RecordDuration(duration)
+	})
 }
 
 func (s *session) waitForNextRead(ctx context.Context) error {

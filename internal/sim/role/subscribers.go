@@ -4,10 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -16,15 +12,6 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/subscriber"
-)
-
-const (
-	// maxConcurrentConnects bounds the subscriptions that one process opens at once during set-up.
-	maxConcurrentConnects = 48
-	// networkConnectsPerS paces the set-up of all processes together: 2 million subscriptions take 50 s.
-	networkConnectsPerS = 40_000
-	// connectSlotTimeout frees the slot of a subscription whose issuer or relays are down.
-	connectSlotTimeout = 5 * time.Second
 )
 
 // subscriberHost runs the subscribers of one process.
@@ -37,8 +24,6 @@ type subscriberHost struct {
 	obligations      *obligationModel
 	downtimes        plan.Downtimes
 	latencyNames     []record.HistogramName
-	connectSlots     *semaphore.Weighted
-	connectRate      *rate.Limiter
 	// connecting counts the subscriptions from set-up that are not established yet.
 	connecting sync.WaitGroup
 }
@@ -56,8 +41,6 @@ func newSubscriberHost(env *environment) *subscriberHost {
 		environment: env, serviceKey: env.plan.GetServiceKey().Public(),
 		obligations: newObligationModel(env.plan), downtimes: env.plan.GetDowntimes(plan.RoleRelay),
 		sharedClients: map[clientKey]*subscriber.Client{},
-		connectSlots:  semaphore.NewWeighted(maxConcurrentConnects),
-		connectRate:   rate.NewLimiter(networkConnectsPerS/rate.Limit(len(env.plan.Processes[plan.RoleSubscriber])), 1),
 	}
 	for phaseIndex := range env.plan.Buckets.Phases {
 		host.latencyNames = append(host.latencyNames, record.GetLatencyHistogram(phaseIndex))
@@ -147,9 +130,9 @@ func (h *subscriberHost) scheduleSessions(ctx context.Context, planned workload.
 				}
 				next := &session{
 					host: h, stream: subscription.Stream, site: site, period: period,
-					planned: planned, client: client, account: account, isPaced: period.Start == remaining.Start,
+					planned: planned, client: client, account: account, isInitial: period.Start == remaining.Start,
 				}
-				if next.isPaced {
+				if next.isInitial {
 					h.connecting.Add(1)
 				}
 				sessions.Add(1)
@@ -160,17 +143,6 @@ func (h *subscriberHost) scheduleSessions(ctx context.Context, planned workload.
 			}
 		}
 	}
-}
-
-// acquireConnectSlot paces the subscriptions that exist when the process starts. release may be called repeatedly.
-func (h *subscriberHost) acquireConnectSlot(ctx context.Context) (release func()) {
-	if h.connectSlots.Acquire(ctx, 1) != nil {
-		return func() {}
-	}
-	_ = h.connectRate.Wait(ctx) // After an error of ctx the subscription fails too.
-	release = sync.OnceFunc(func() { h.connectSlots.Release(1) })
-	time.AfterFunc(connectSlotTimeout, release)
-	return release
 }
 
 // findFaultyRelay returns the index of a relay that has a planned downtime.

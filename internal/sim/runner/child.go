@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,6 +47,9 @@ type child struct {
 	// ready ends at the first readiness signal; complete when the process has finished its work or stopped for good.
 	ready, complete         context.Context
 	markReady, markComplete context.CancelFunc
+
+	// processID is that of the running process, or 0. It needs no mutex, which stop holds for seconds.
+	processID atomic.Int64
 
 	mutex   sync.Mutex
 	current *supervisor.Process
@@ -105,6 +109,7 @@ func (c *child) spawnIfDueLocked() {
 		r.lowerRelayPriority(process.GetID())
 	}
 	c.current = process
+	c.processID.Store(int64(process.GetID()))
 	c.startCount++
 	var profilePrefix string
 	if r.Profiles && c == r.children[c.process.Role][0] {
@@ -153,6 +158,7 @@ func (c *child) handleStatus(line []byte, peakResidentBytes *int64) {
 }
 
 func (c *child) handleExit(process *supervisor.Process, exitError error) {
+	c.processID.CompareAndSwap(int64(process.GetID()), 0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current != process {

@@ -36,6 +36,7 @@ func (r *runner) reportProgress(ctx context.Context) {
 		if err != nil {
 			r.printProgress("warning: %v", err)
 		}
+		r.warnOfOverload()
 		measurements, elapsed := partial.Measurements, r.timeline.GetElapsed()
 		if total := measurements.Counters[record.CounterSubscriptions]; elapsed < 0 && total > 0 {
 			r.printProgress("%d of %d subscriptions connected", measurements.Counters[record.CounterConnected], total)
@@ -81,7 +82,7 @@ func (r *runner) writePartial() (*record.Partial, error) {
 	}
 	r.mutex.Unlock()
 
-	partial.ProcessCounts = map[plan.Role]int{}
+	partial.Timing, partial.ProcessCounts = r.timing.GetRecord(), map[plan.Role]int{}
 	for processRole, children := range r.children {
 		for _, child := range children {
 			if child.wasStarted() {

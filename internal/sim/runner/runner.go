@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/role"
 	"github.com/streamjury/streamjury/internal/sim/timeline"
+	"github.com/streamjury/streamjury/internal/sim/timing"
 )
 
 // Options configures a run on one machine.
@@ -51,6 +52,7 @@ type runner struct {
 	timeline *timeline.Timeline
 	network  *netfault.Network
 	recorder *record.Recorder
+	timing   *timing.Recorder
 	// ledger has no simulated delay or partition. siteLedgers[s] is subject to those of site s.
 	ledger      *client.Client
 	siteLedgers []*client.Client
@@ -90,6 +92,7 @@ func Run(ctx context.Context, options Options) (*record.Partial, error) {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { r.reportProgress(ctx) })
+	background.Go(func() { r.sampleUsage(ctx) })
 	if r.coordinator != nil {
 		background.Go(func() { r.coordinator.observeLedger(ctx) })
 	}
@@ -140,6 +143,7 @@ func newRunner(options Options) (*runner, error) {
 			r.children[processRole] = append(r.children[processRole], newChild(r, process))
 		}
 	}
+	r.timing = r.newTimingRecorder()
 	if options.Machine == runPlan.CoordinatorMachine {
 		if options.Resumes {
 			return nil, errors.New("the coordinator cannot resume, because its record of when the ledger acknowledged what is lost")
@@ -170,6 +174,7 @@ func (r *runner) runPhases(ctx context.Context) error {
 		defer close(concluded)
 		if r.coordinator != nil {
 			r.coordinator.concludeRun(ctx, stateRead)
+			r.timing.EndStage(timing.StageCheckLedger)
 		}
 	}()
 	r.drainSubscribers(ctx)
@@ -206,19 +211,27 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	eventContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.scheduleEvents(eventContext, &events)
-	return r.timeline.WaitUntil(ctx, r.plan.GetDuration())
+	if err := r.timeline.WaitUntil(ctx, 0); err != nil {
+		return err
+	}
+	r.timing.EndStage(timing.StageWarmUp)
+	if err := r.timeline.WaitUntil(ctx, r.plan.GetDuration()); err != nil {
+		return err
+	}
+	r.timing.EndStage(timing.StageTraffic)
+	return nil
 }
 
 func (r *runner) drainSubscribers(ctx context.Context) {
 	r.printProgress("traffic has ended")
-	if r.isDistributed() {
-		_ = r.timeline.WaitUntil(ctx, r.plan.GetDrainEnd()) // Subscribers on other machines may need this one's relays.
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, r.plan.GetDrainEnd()+stopTimeout-r.timeline.GetElapsed())
 	defer cancel()
 	for _, subscribers := range r.children[plan.RoleSubscriber] {
 		subscribers.waitUntilComplete(ctx)
+	}
+	r.timing.EndStage(timing.StageDrain)
+	if r.isDistributed() {
+		_ = r.timeline.WaitUntil(ctx, r.plan.GetDrainEnd()) // Subscribers on other machines may need this one's relays.
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/role"
+	"github.com/streamjury/streamjury/internal/sim/timing"
 )
 
 const (
@@ -48,6 +49,7 @@ func (r *runner) setUpNetwork(ctx context.Context) error {
 	if err := r.runStep(ctx, "starting the ledger and joining the relays", 1, r.joinInitialRelays); err != nil {
 		return err
 	}
+	r.timing.EndStage(timing.StageJoinRelays)
 	if r.coordinator != nil {
 		if err := r.coordinator.setUpStreams(ctx); err != nil {
 			return err
@@ -60,6 +62,7 @@ func (r *runner) setUpNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.timing.EndStage(timing.StageStartPublishers)
 	group, ctx := errgroup.WithContext(ctx)
 	connectContext, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
@@ -114,6 +117,7 @@ func (r *runner) joinInitialRelays(ctx context.Context) error {
 	if err := r.waitUntilReady(ctx, plan.RoleRelay); err != nil {
 		return err
 	}
+	r.timing.EndStage(timing.StageStartRelays)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRequests)
 	for _, child := range r.children[plan.RoleRelay] {
@@ -128,6 +132,7 @@ func (r *runner) startPublishers(ctx context.Context, launch *role.Launch) (err 
 	if err := r.waitForCounter(ctx, plan.CounterStreamsAssigned); err != nil {
 		return err
 	}
+	r.timing.EndStage(timing.StageAssignStreams)
 	r.startChildren(plan.RoleSponsor, plan.RolePublisher)
 	if launch.RelayIndexes, err = r.indexFaultyRelays(ctx); err != nil {
 		return err
@@ -156,6 +161,9 @@ func (r *runner) indexFaultyRelays(ctx context.Context) (map[protocol.RelayID]in
 func (r *runner) connectSubscribers(ctx context.Context) error {
 	r.startChildren(plan.RoleSubscriber)
 	err := r.runStep(ctx, "connecting the subscribers", 1, func(ctx context.Context) error { return r.waitUntilReady(ctx, plan.RoleSubscriber) })
+	if err == nil {
+		r.timing.EndStage(timing.StageConnect)
+	}
 	if err == nil || r.isDistributed() {
 		err = r.addToCounter(ctx, plan.CounterMachinesReady, 1)
 	}
