@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ const (
 	minRetryDelay = time.Second
 	// MaxRetryDelay bounds what a server asks for, and what a client obeys.
 	MaxRetryDelay = time.Minute
-	// intervalSampleCount is the number of rounds over which Gate.interval is a moving average.
+	// intervalSampleCount is the number of rounds over which Queue.interval is a moving average.
 	intervalSampleCount = 8
 )
 
@@ -47,8 +48,6 @@ type Gate struct {
 	// freeCount callers may still start in this round. It is 0 while isDispatching.
 	freeCount     int
 	isDispatching bool
-	// interval is the mean time between two admissions while callers wait.
-	interval time.Duration
 }
 
 // NewGate returns a Gate without queues.
@@ -87,11 +86,16 @@ type Queue struct {
 	waiters list.List
 	sources map[Source]*sourceState
 	retries retrySchedule
+	// interval is the mean time between two of the queue's admissions while its callers wait.
+	interval time.Duration
+	// roundCount is the number of its admissions in the latest round.
+	roundCount int
 }
 
 type sourceState struct {
 	waiterCount int
-	// retries schedules the callers beyond the source's share, which must not postpone those of other sources.
+	// retries schedules the callers beyond the source's share, which must not postpone those of other sources. It
+	// has the part of the rate that the source has of the queue.
 	retries retrySchedule
 }
 
@@ -111,6 +115,9 @@ func (s *retrySchedule) scheduleRetry(interval time.Duration) *BusyError {
 	now := time.Now()
 	delay := min(max(s.lastRetryAt.Sub(now)+interval/2, minRetryDelay), MaxRetryDelay)
 	s.lastRetryAt = now.Add(delay)
+	if delay == MaxRetryDelay { // Equal delays would make the rest of a burst return as one.
+		delay -= rand.N(MaxRetryDelay / 2)
+	}
 	return &BusyError{delay}
 }
 
@@ -143,15 +150,15 @@ func (q *Queue) addWaiter(source Source) (*waiter, error) {
 		g.freeCount--
 		return nil, nil
 	case freeLength <= 0:
-		return nil, q.retries.scheduleRetry(g.interval)
+		return nil, q.retries.scheduleRetry(q.interval)
 	case state != nil && source.isLimited() && state.waiterCount*sourceShareDivisor >= freeLength:
-		return nil, state.retries.scheduleRetry(g.interval)
+		return nil, state.retries.scheduleRetry(q.interval * time.Duration(q.waiters.Len()) / time.Duration(state.waiterCount))
 	case state == nil:
 		state = new(sourceState)
 		q.sources[source] = state
 	}
 	state.waiterCount++
-	added := &waiter{source: source, admitted: make(chan struct{}), expectedWait: time.Duration(q.waiters.Len()) * g.interval}
+	added := &waiter{source: source, admitted: make(chan struct{}), expectedWait: time.Duration(q.waiters.Len()) * q.interval}
 	added.element = q.waiters.PushBack(added)
 	if !g.isDispatching {
 		g.isDispatching = true
@@ -174,7 +181,7 @@ func (q *Queue) awaitAdmission(ctx context.Context, waiting *waiter) error {
 	if waiting.element != nil {
 		q.removeWaiterLocked(waiting)
 		if ctx.Err() == nil {
-			return q.retries.scheduleRetry(q.gate.interval)
+			return q.retries.scheduleRetry(q.interval)
 		}
 	}
 	return ctx.Err()
@@ -204,20 +211,24 @@ func (q *Queue) admitTurnLocked() int {
 		q.removeWaiterLocked(first)
 		close(first.admitted)
 	}
+	q.roundCount += count
 	return count
 }
 
 func (g *Gate) dispatchRounds() {
-	for admittedCount := 0; ; {
+	for {
 		startedAt := time.Now()
 		g.waitForScheduler()
+		g.waitForAccepts(maxPauseFactor * time.Since(startedAt))
 		duration := time.Since(startedAt)
-		g.waitForAccepts(maxPauseFactor * duration)
 		g.mutex.Lock()
-		if admittedCount >= roundSize {
-			g.interval += (duration/time.Duration(admittedCount) - g.interval) / intervalSampleCount
+		for _, queue := range g.queues {
+			if queue.roundCount > 0 && queue.waiters.Len() > 0 {
+				queue.interval += (duration/time.Duration(queue.roundCount) - queue.interval) / intervalSampleCount
+			}
+			queue.roundCount = 0
 		}
-		if admittedCount = g.admitRoundLocked(); admittedCount < roundSize {
+		if admittedCount := g.admitRoundLocked(); admittedCount < roundSize {
 			g.freeCount, g.isDispatching = roundSize-admittedCount, false
 			g.mutex.Unlock()
 			return

@@ -100,3 +100,36 @@ func TestCallersThatLeaveOrWaitTooLongTakeNoTurn(t *testing.T) {
 		require.Empty(t, queue.sources)
 	})
 }
+
+func TestSourcesThatShareAQueueShareItsRetryRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sourceCount, roundDuration = 8, roundSize * 10 * time.Millisecond
+		gate, runRound := newSteppedGate(t)
+		queue := gate.NewQueue(QueueLimits{MaxLength: 3000, MaxWait: time.Hour})
+		getSource := func(index int) Source { return getOwnSource(index % sourceCount) }
+		startCallers(t.Context(), queue, 1000, getSource)
+		startCallers(t.Context(), gate.NewQueue(QueueLimits{MaxLength: 1000, MaxWait: time.Hour}), 1000, getOwnSource)
+		for range 50 {
+			time.Sleep(roundDuration)
+			runRound()
+		}
+		refusals := startCallers(t.Context(), queue, 2000, getSource)
+		refusedCount := len(refusals)
+		var last *BusyError
+		for range refusedCount {
+			require.ErrorAs(t, <-refusals, &last)
+		}
+		// The queue has half of the admissions, one in 20 ms.
+		require.InEpsilon(t, (minRetryDelay + time.Duration(refusedCount)*10*time.Millisecond).Seconds(), last.RetryDelay.Seconds(), 0.05)
+	})
+}
+
+func TestCallersBeyondTheLongestDelayDoNotReturnAtOnce(t *testing.T) {
+	schedule, counts := retrySchedule{lastRetryAt: time.Now().Add(MaxRetryDelay)}, map[time.Duration]int{}
+	for range 1000 {
+		delay := schedule.scheduleRetry(time.Minute).RetryDelay
+		require.True(t, delay >= MaxRetryDelay/2 && delay <= MaxRetryDelay, delay)
+		counts[delay.Truncate(time.Second)]++
+	}
+	require.Greater(t, len(counts), 20)
+}

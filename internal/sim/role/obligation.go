@@ -15,6 +15,10 @@ const (
 	// joinTimeout is the time after its planned start from which a subscription is owed messages even if it has
 	// not been established. It covers two unresponsive relays.
 	joinTimeout = 30 * time.Second
+	// After a longer outage of its issuers, a join waits for up to as long again, within maxJoinBackoff. joinAttemptTime covers
+	// the attempt that the outage's end interrupted, and the next.
+	maxJoinBackoff  = 2 * time.Minute
+	joinAttemptTime = 15 * time.Second
 	// inFlightTime is the time before a publisher is killed or cut off in which its messages may not have left it.
 	inFlightTime = 2 * time.Second
 	// publisherRestartTime is the time that a restarted publisher takes to publish again.
@@ -73,7 +77,7 @@ func (m *obligationModel) getObligation(stream *workload.Stream, site int, perio
 	joinDeadline := max(period.Start+joinTimeout, 0)
 	for _, outage := range workload.MergeIntervals(outages) {
 		if outage.Start < joinDeadline && outage.End > period.Start {
-			joinDeadline = max(joinDeadline, outage.End+joinTimeout)
+			joinDeadline = max(joinDeadline, outage.End+max(joinTimeout, min(outage.End-max(outage.Start, period.Start), maxJoinBackoff)+joinAttemptTime))
 		}
 	}
 	// A margin covers the difference between the clocks of two machines.

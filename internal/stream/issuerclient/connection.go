@@ -61,6 +61,8 @@ type issuerConnection struct {
 	// isAnswering is true if the issuer answered the latest request. Otherwise only the holder of trial sends one.
 	isAnswering atomic.Bool
 	trial       *semaphore.Weighted
+	// silence is shared by the connections for joins at one sponsor, and nil for a renewal or a daemon.
+	silence *retry.Silence
 	// failure is the error of the latest request that the issuer did not answer, or nil.
 	failure atomic.Pointer[error]
 	// hasSilentHandshake is true if the issuer's host accepted a subscriber's latest connection, and its handshake timed out.
@@ -167,7 +169,7 @@ func (c *issuerConnection) runRequest(ctx context.Context, budget *retry.Budget,
 	if budget == nil || !isTrial {
 		return c.sendRequest(ctx, send)
 	}
-	if err := budget.WaitForAttempt(ctx); err != nil {
+	if err := errors.Join(c.silence.WaitForAttempt(ctx), budget.WaitForAttempt(ctx)); err != nil {
 		return err
 	}
 	err := c.sendRequest(ctx, send)
@@ -178,14 +180,19 @@ func (c *issuerConnection) runRequest(ctx context.Context, budget *retry.Budget,
 }
 
 func (c *issuerConnection) sendRequest(ctx context.Context, send func(context.Context) error) error {
+	startedAt := time.Now()
 	requestContext, cancel := c.withTimeout(ctx)
 	defer cancel()
 	err := send(requestContext)
 	if err == nil || connect.IsWireError(err) || overload.FindRefusal(err) != nil {
 		c.isAnswering.Store(true)
+		c.silence.RecordAnswer()
 	} else if ctx.Err() == nil {
 		if errors.Is(context.Cause(requestContext), context.DeadlineExceeded) {
 			err = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("no answer within %s: %w", requestTimeout, context.DeadlineExceeded))
+		}
+		if time.Since(startedAt) >= requestTimeout {
+			c.silence.RecordTimeout()
 		}
 		c.failure.Store(&err)
 		c.isAnswering.Store(false)

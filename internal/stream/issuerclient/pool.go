@@ -51,7 +51,9 @@ type Pool struct {
 	retryTimes *lru.Cache[Issuer, time.Time]
 	// failureTimes holds, by address, when an issuer last left a request unanswered or refused it as overloaded.
 	failureTimes *lru.Cache[string, time.Time]
-	seed         maphash.Seed
+	// silences is keyed by Issuer.getSponsor.
+	silences *lru.Cache[Issuer, *retry.Silence]
+	seed     maphash.Seed
 	// budget is nil for a daemon, whose requests follow a schedule.
 	budget *retry.Budget
 }
@@ -63,6 +65,7 @@ func NewPool(dial transport.DialFunc, certificate ...tls.Certificate) *Pool {
 	pool.connections, _ = lru.NewWithEvict(maxIssuerCount, func(_ Issuer, connection *issuerConnection) { connection.http.CloseIdleConnections() })
 	pool.retryTimes, _ = lru.New[Issuer, time.Time](maxIssuerCount)
 	pool.failureTimes, _ = lru.New[string, time.Time](maxIssuerCount)
+	pool.silences, _ = lru.New[Issuer, *retry.Silence](maxIssuerCount)
 	if len(certificate) == 0 {
 		pool.budget = &retry.Budget{Burst: retryBurst, Interval: retryInterval}
 	}
@@ -120,6 +123,11 @@ func (p *Pool) getConnection(issuer Issuer) *issuerConnection {
 		return connection
 	}
 	connection := newIssuerConnection(issuer, p.dial, p.certificates)
+	if p.budget != nil && !issuer.IsRenewal {
+		added := new(retry.Silence)
+		shared, _, _ := p.silences.PeekOrAdd(issuer.getSponsor(), added)
+		connection.silence = cmp.Or(shared, added)
+	}
 	if existing, exists, _ := p.connections.PeekOrAdd(issuer, connection); exists {
 		return existing
 	}

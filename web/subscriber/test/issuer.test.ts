@@ -116,3 +116,16 @@ test("a page's watchlist takes two requests to one issuer", async (context) => {
   await Promise.all(watchlist.map((requestGrant) => requestGrant(counting, counting)));
   assert.deepEqual(batchLengths, [1, 49]);
 });
+
+test("a page's joins become rarer while no issuer answers, and follow an outage within its length", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  context.mock.method(Math, "random", () => 0.99);
+  const requestGrant = openSession(context);
+  const outageMs = 100_000;
+  let attemptCount = 0;
+  const answer: Handler = (...requests) => (attemptCount++, nowMs < outageMs ? down() : grantRoute({ routeVersion: 1n })(...requests));
+  while (!(await requestGrant(answer, answer).catch(() => undefined))) nowMs += 1000;
+  assert.ok(attemptCount <= 12, `${attemptCount} attempts`);
+  assert.ok(nowMs <= 2 * outageMs, `joined at ${nowMs} ms`);
+});

@@ -7,13 +7,15 @@ import { TicketBatcher } from "./ticket_batcher.js";
 const retryBurst = 8;
 const retryInterval = second;
 const maxRetryDelay = 60 * second;
+/** Bounds the delay after a long silence. It is the time over which the largest crowd spreads its attempts. */
+const maxSilenceDelay = 120 * second;
 /** After this time a failure no longer lowers an issuer's rank. */
 const failureLifetime = 60 * second;
 
 /** An overloaded issuer's refusal, or a request that the page did not send because of one. */
 export class BusyError extends Error {
   constructor(retryDelay: Duration) {
-    super(`an issuer is overloaded; retry in ${Math.round(retryDelay / second)} s`);
+    super(`the issuers are overloaded or silent; retry in ${Math.round(retryDelay / second)} s`);
   }
 }
 
@@ -27,6 +29,8 @@ export class IssuerPool {
   /** Holds the issuers that did not answer their latest request, by URL. */
   private readonly failures = new Map<string, { error: unknown; failedAt: Time }>();
   private readonly retryTimes = new Map<string, Time>();
+  /** Holds the first failure since the latest answer, for each group of joins. */
+  private readonly silenceStarts = new Map<string, Time>();
   private readonly batchers = new Map<string, TicketBatcher>();
   private readonly ranks = new Map<string, number>();
   /** When the attempts so far are paid for. */
@@ -63,11 +67,25 @@ export class IssuerPool {
     }
     try {
       const response = await send();
-      this.failures.delete(url);
+      this.recordAnswer(group, url);
       return response;
     } catch (error) {
       throw this.recordFailure(group, url, error);
     }
+  }
+
+  private recordAnswer(group: string, url: string): void {
+    this.failures.delete(url);
+    this.silenceStarts.delete(group);
+  }
+
+  /** Delays the next join by a random part of the silence. A refused handshake, and a link that a crowd saturates, carry no Retry-After. */
+  private recordSilence(group: string): void {
+    const now = getTime();
+    if (now - this.getRetryTime(group) > maxSilenceDelay) this.silenceStarts.delete(group); // The page has made no attempt meanwhile.
+    const silence = now - getOrAdd(this.silenceStarts, group, () => now);
+    const delay = silence < retryInterval ? 0 : Math.random() * Math.min(silence, maxSilenceDelay); // The first pass over the issuers is immediate.
+    this.retryTimes.set(group, Math.max(this.getRetryTime(group), now + delay));
   }
 
   private recordFailure(group: string, url: string, error: unknown): unknown {
@@ -75,8 +93,9 @@ export class IssuerPool {
     const retryDelay = Math.min(Number(metadata.get("Retry-After")) * second, maxRetryDelay);
     if (code === Code.Unknown || code === Code.DeadlineExceeded) {
       this.failures.set(url, { error, failedAt: getTime() });
+      if (group.startsWith("join ")) this.recordSilence(group);
     } else if (code !== Code.Canceled) {
-      this.failures.delete(url);
+      this.recordAnswer(group, url);
     }
     if (!(retryDelay > 0)) return error;
     this.retryTimes.set(group, Math.max(this.getRetryTime(group), getTime() + retryDelay));

@@ -1,0 +1,57 @@
+package retry
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// maxSilenceDelay bounds the delay after a long outage. It is the time over which the largest crowd spreads its attempts.
+const maxSilenceDelay = 2 * time.Minute
+
+// Silence spaces a client's attempts at servers that do not answer. A crowd that saturates their link gets no retry
+// delay from them, and cannot tell that from an outage, so its attempts must become rarer until the link carries them.
+// A nil Silence delays nothing. It is safe for concurrent use.
+type Silence struct {
+	mutex sync.Mutex
+	// startedAt is the first timeout since the latest answer, and retryAt is zero without one.
+	startedAt, retryAt time.Time
+}
+
+// RecordTimeout delays the next attempt by a random part of the time since the first timeout.
+func (s *Silence) RecordTimeout() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(s.retryAt) > maxSilenceDelay { // The client has made no attempt meanwhile.
+		s.startedAt = now
+	}
+	if !now.Before(s.retryAt) {
+		s.retryAt = now.Add(rand.N(min(now.Sub(s.startedAt), maxSilenceDelay) + 1))
+	}
+}
+
+// RecordAnswer ends the silence.
+func (s *Silence) RecordAnswer() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retryAt = time.Time{}
+}
+
+// WaitForAttempt returns when the next attempt is due, or ctx ends.
+func (s *Silence) WaitForAttempt(ctx context.Context) error {
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	retryAt := s.retryAt
+	s.mutex.Unlock()
+	return Sleep(ctx, time.Until(retryAt))
+}

@@ -1,0 +1,95 @@
+package issuerclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/platform/retry"
+)
+
+// joinUntilAnswered tries issuerCount issuers in turn, with a subscription's longest delay after each pass.
+func joinUntilAnswered(ctx context.Context, pool *Pool, issuerCount int, send func(context.Context) error) error {
+	for {
+		for index := range issuerCount {
+			if _, err := Call(ctx, pool, Issuer{Address: fmt.Sprint("issuer:", index)}, func(_ apiv1connect.IssuerServiceClient, ctx context.Context, request *int) (*int, error) {
+				return request, send(ctx)
+			}, nil); err == nil {
+				return nil
+			}
+		}
+		if err := retry.Sleep(ctx, retry.AddJitter(5*time.Second)); err != nil {
+			return err
+		}
+	}
+}
+
+// The link queues 10 s of requests, and also carries those whose caller has left, so a full link answers nobody in time.
+func TestCrowdThatSaturatesTheIssuersLinkJoins(t *testing.T) {
+	const deviceCount, requestTime, maxQueueTime = 600, 100 * time.Millisecond, 10 * time.Second
+	for _, issuerCount := range []int{1, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			var idleAt time.Time
+			send := func(ctx context.Context) error {
+				mutex.Lock()
+				delay := max(time.Until(idleAt), 0) + requestTime
+				if delay <= maxQueueTime {
+					idleAt = time.Now().Add(delay)
+				}
+				mutex.Unlock()
+				return retry.Sleep(ctx, delay)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*deviceCount*requestTime)
+			defer cancel()
+			var devices sync.WaitGroup
+			var joinedCount atomic.Int32
+			for range deviceCount {
+				devices.Go(func() {
+					if joinUntilAnswered(ctx, NewPool(nil), issuerCount, send) == nil {
+						joinedCount.Add(1)
+					}
+				})
+			}
+			devices.Wait()
+			require.EqualValues(t, deviceCount, joinedCount.Load(), "issuerCount %d", issuerCount)
+		})
+	}
+}
+
+func TestJoinFollowsASilentOutageWithinItsLength(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 20 * time.Second, time.Minute, time.Hour} {
+		for range 20 {
+			synctest.Test(t, func(t *testing.T) {
+				endsAt := time.Now().Add(outage)
+				require.NoError(t, joinUntilAnswered(t.Context(), NewPool(nil), 3, func(ctx context.Context) error {
+					if time.Now().Before(endsAt) {
+						<-ctx.Done()
+					}
+					return ctx.Err()
+				}))
+				require.LessOrEqual(t, time.Since(endsAt), requestTimeout+max(min(outage, 2*time.Minute), 7*time.Second))
+			})
+		}
+	}
+}
+
+func TestOneSilentIssuerDelaysAJoinByOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt, attemptCount := time.Now(), 0
+		require.NoError(t, joinUntilAnswered(t.Context(), NewPool(nil), 2, func(ctx context.Context) error {
+			if attemptCount++; attemptCount == 1 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}))
+		require.Equal(t, requestTimeout, time.Since(startedAt))
+	})
+}
