@@ -147,7 +147,7 @@ func (p *Plan) GetStream(id protocol.StreamID) *workload.Stream {
 	return &p.Streams[id-1]
 }
 
-// GetIssuer returns the sponsor node that issues a stream's tickets.
+// GetIssuer returns the sponsor node that a stream's source names first.
 func (p *Plan) GetIssuer(streamIndex int) Process {
 	sponsors := p.Processes[RoleSponsor]
 	return sponsors[int(GetStreamID(streamIndex))%len(sponsors)]

@@ -3,6 +3,7 @@ package role
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -108,11 +109,14 @@ func (s *session) subscribe(ctx context.Context) (*subscriber.Subscription, erro
 	if s.isInitial {
 		defer host.connecting.Done()
 	}
+	if isFromSetup {
+		_ = retry.Sleep(ctx, time.Duration(rand.Float64()*float64(host.plan.Scenario.Subscribers.ArrivalS.Duration()))) // Subscribe fails too if ctx has ended.
+	}
 	token, err := host.newToken(s.account, s.planned.IsBilled)
 	if err != nil {
 		return nil, err
 	}
-	source := subscriber.Source{IssuerAddress: host.plan.GetIssuer(s.stream.Index).Address, ServiceKey: host.serviceKey, StreamName: s.stream.GetName()}
+	source := subscriber.Source{IssuerAddress: host.plan.GetIssuer(s.stream.Index).Address, ServiceKey: host.serviceKey, StreamName: s.stream.GetName(), FallbackAddresses: host.issuerAddresses}
 	for startedAt := time.Now(); ; {
 		subscription, err := s.client.Subscribe(ctx, subscriber.Request{
 			Source: source, Token: token, DisableReceipts: !s.planned.SignsReceipts, UseWebSocket: s.planned.UsesWebSocket,

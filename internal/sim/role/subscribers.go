@@ -17,8 +17,10 @@ import (
 // subscriberHost runs the subscribers of one process.
 type subscriberHost struct {
 	*environment
-	serviceKey    identity.PublicKey
-	sharedClients map[clientKey]*subscriber.Client
+	serviceKey identity.PublicKey
+	// issuerAddresses is Source.FallbackAddresses.
+	issuerAddresses string
+	sharedClients   map[clientKey]*subscriber.Client
 	// getTrackedSeries needs the launch.
 	getTrackedSeries func() map[protocol.RelayID]trackedSeries
 	obligations      *obligationModel
@@ -41,6 +43,9 @@ func newSubscriberHost(env *environment) *subscriberHost {
 		environment: env, serviceKey: env.plan.GetServiceKey().Public(),
 		obligations: newObligationModel(env.plan), downtimes: env.plan.GetDowntimes(plan.RoleRelay),
 		sharedClients: map[clientKey]*subscriber.Client{},
+	}
+	for _, sponsor := range env.plan.Processes[plan.RoleSponsor] {
+		host.issuerAddresses += sponsor.Address + ","
 	}
 	for phaseIndex := range env.plan.Buckets.Phases {
 		host.latencyNames = append(host.latencyNames, record.GetLatencyHistogram(phaseIndex))

@@ -148,6 +148,7 @@ func (s *Scenario) validateRelays(v, churn validator) {
 
 func (s *Scenario) validateSubscribers(v validator) {
 	checkRange(v, "count", s.Subscribers.Count, 0, maxSubscribers)
+	checkRange(v, "arrival_s", s.Subscribers.ArrivalS, 0, s.Run.SetupTimeoutS)
 	if s.Subscribers.LifetimeMedianS != 0 || s.Subscribers.LifetimeP99S != 0 {
 		checkRange(v, "lifetime_median_s", s.Subscribers.LifetimeMedianS, 1, 1e9)
 		checkRange(v, "lifetime_p99_s", s.Subscribers.LifetimeP99S, s.Subscribers.LifetimeMedianS, 1e11)
