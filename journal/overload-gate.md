@@ -65,4 +65,6 @@ each way, which needs about 80 s. The table has the time until all had joined, o
 It has a price: a mild overload ends later, and a join follows a silent outage by up to that outage's length, where it took 10 s. The simulator's deadline for a join
 follows. A constant bound fails for some crowd, and no signal separates the two cases: 95% of the failed attempts never got a SYN-ACK.
 
+The review found that the first version also delayed the first attempt at each further issuer: with nine silent ones and one that runs, a join took 285 s in place of 45.
+
 Wrong guess: that longer timeouts would rescue the attempts in a deep queue. A join needs three round trips of 20 s there, and the server's timeouts end it first.

@@ -45,13 +45,17 @@ func (s *Silence) RecordAnswer() {
 	s.retryAt = time.Time{}
 }
 
-// WaitForAttempt returns when the next attempt is due, or ctx ends.
-func (s *Silence) WaitForAttempt(ctx context.Context) error {
+// WaitForAttempt returns when the next attempt is due at a server whose latest timeout was at timedOutAt, or ctx ends. One
+// that has not timed out in this silence may be the only one that runs, and is tried at once.
+func (s *Silence) WaitForAttempt(ctx context.Context, timedOutAt time.Time) error {
 	if s == nil {
 		return nil
 	}
 	s.mutex.Lock()
-	retryAt := s.retryAt
+	startedAt, retryAt := s.startedAt, s.retryAt
 	s.mutex.Unlock()
+	if timedOutAt.Before(startedAt) {
+		return nil
+	}
 	return Sleep(ctx, time.Until(retryAt))
 }

@@ -15,7 +15,7 @@ const (
 	// joinTimeout is the time after its planned start from which a subscription is owed messages even if it has
 	// not been established. It covers two unresponsive relays.
 	joinTimeout = 30 * time.Second
-	// After a longer outage of its issuers, a join waits for up to as long again, within maxJoinBackoff. joinAttemptTime covers
+	// After a silence of all issuers, a join waits for up to as long again, within maxJoinBackoff. joinAttemptTime covers
 	// the attempt that the outage's end interrupted, and the next.
 	maxJoinBackoff  = 2 * time.Minute
 	joinAttemptTime = 15 * time.Second
@@ -31,6 +31,8 @@ type obligationModel struct {
 	partitions         []netfault.Partition
 	publisherDowntimes plan.Downtimes
 	sponsorDowntimes   plan.Downtimes
+	// silences is indexed by site.
+	silences [][]workload.Interval
 	// overloadLeads precede each best-effort phase. Their messages would have to be repaired during the overload.
 	overloadLeads []workload.Interval
 }
@@ -40,10 +42,50 @@ func newObligationModel(runPlan *plan.Plan) *obligationModel {
 	for _, overload := range runPlan.Buckets.ListBestEffortIntervals() {
 		overloadLeads = append(overloadLeads, workload.Interval{Start: overload.Start - runPlan.GetDrainTimeout(), End: overload.Start})
 	}
-	return &obligationModel{
+	model := &obligationModel{
 		plan: runPlan, overloadLeads: overloadLeads, partitions: runPlan.ListPartitions(),
 		publisherDowntimes: runPlan.GetDowntimes(plan.RolePublisher), sponsorDowntimes: runPlan.GetDowntimes(plan.RoleSponsor),
 	}
+	for site := range runPlan.Scenario.Network.SiteShares {
+		model.silences = append(model.silences, model.listSilences(site))
+	}
+	return model
+}
+
+// listSilences returns the periods in which site reaches no issuer, and at least one does not even refuse a connection.
+func (m *obligationModel) listSilences(site int) []workload.Interval {
+	var outages [][]workload.Interval
+	var timeouts []workload.Interval
+	for _, issuer := range m.plan.Processes[plan.RoleSponsor] {
+		intervals := m.sponsorDowntimes.ListIntervals(issuer.Index)
+		for _, downtime := range m.sponsorDowntimes[issuer.Index] {
+			if downtime.IsPause {
+				timeouts = append(timeouts, downtime.Interval)
+			}
+		}
+		for _, partition := range m.partitions {
+			if partition.Separates(site, issuer.Site) {
+				intervals, timeouts = append(intervals, partition.Interval), append(timeouts, partition.Interval)
+			}
+		}
+		outages = append(outages, intervals)
+	}
+	silences := workload.MergeIntervals(timeouts)
+	for _, intervals := range outages {
+		silences = intersectIntervals(silences, intervals)
+	}
+	return silences
+}
+
+func intersectIntervals(left, right []workload.Interval) (common []workload.Interval) {
+	for _, a := range left {
+		for _, b := range right {
+			if a.GetOverlap(b) > 0 {
+				common = append(common, workload.Interval{Start: max(a.Start, b.Start), End: min(a.End, b.End)})
+			}
+		}
+	}
+	return workload.MergeIntervals(common)
 }
 
 // obligation is the set of scheduled seconds whose messages one subscription is owed.
@@ -77,7 +119,15 @@ func (m *obligationModel) getObligation(stream *workload.Stream, site int, perio
 	joinDeadline := max(period.Start+joinTimeout, 0)
 	for _, outage := range workload.MergeIntervals(outages) {
 		if outage.Start < joinDeadline && outage.End > period.Start {
-			joinDeadline = max(joinDeadline, outage.End+max(joinTimeout, min(outage.End-max(outage.Start, period.Start), maxJoinBackoff)+joinAttemptTime))
+			joinDeadline = max(joinDeadline, outage.End+joinTimeout)
+		}
+	}
+	for _, silence := range m.silences[site] {
+		if m.plan.Scenario.Subscribers.SeparateClients {
+			silence.Start = max(silence.Start, period.Start)
+		}
+		if silence.Start < joinDeadline && silence.End > period.Start {
+			joinDeadline = max(joinDeadline, silence.End+min(silence.End-silence.Start, maxJoinBackoff)+joinAttemptTime)
 		}
 	}
 	// A margin covers the difference between the clocks of two machines.

@@ -58,6 +58,7 @@ func TestObligationFollowsThePlan(t *testing.T) {
 	require.Equal(t, workload.Interval{End: 12}, listGaps(0, 10*time.Second, 11*time.Second)[0])
 	require.Equal(t, workload.Interval{End: 40}, listGaps(0, 10*time.Second, workload.Never)[0])
 	require.Equal(t, workload.Interval{End: 150}, listGaps(0, 105*time.Second, workload.Never)[0])
+	require.Equal(t, workload.Interval{End: 155}, listGaps(1, 105*time.Second, workload.Never)[0], "site 1 reaches no issuer for 20 s")
 }
 
 func TestSessionCountsMissingAndBadMessages(t *testing.T) {

@@ -61,8 +61,9 @@ type issuerConnection struct {
 	// isAnswering is true if the issuer answered the latest request. Otherwise only the holder of trial sends one.
 	isAnswering atomic.Bool
 	trial       *semaphore.Weighted
-	// silence is shared by the connections for joins at one sponsor, and nil for a renewal or a daemon.
-	silence *retry.Silence
+	// silence is shared by the connections of one Issuer.getSponsor, and nil for a daemon.
+	silence    *retry.Silence
+	timedOutAt atomic.Pointer[time.Time]
 	// failure is the error of the latest request that the issuer did not answer, or nil.
 	failure atomic.Pointer[error]
 	// hasSilentHandshake is true if the issuer's host accepted a subscriber's latest connection, and its handshake timed out.
@@ -169,7 +170,7 @@ func (c *issuerConnection) runRequest(ctx context.Context, budget *retry.Budget,
 	if budget == nil || !isTrial {
 		return c.sendRequest(ctx, send)
 	}
-	if err := errors.Join(c.silence.WaitForAttempt(ctx), budget.WaitForAttempt(ctx)); err != nil {
+	if err := errors.Join(c.silence.WaitForAttempt(ctx, *cmp.Or(c.timedOutAt.Load(), new(time.Time))), budget.WaitForAttempt(ctx)); err != nil {
 		return err
 	}
 	err := c.sendRequest(ctx, send)
@@ -193,6 +194,7 @@ func (c *issuerConnection) sendRequest(ctx context.Context, send func(context.Co
 		}
 		if time.Since(startedAt) >= requestTimeout {
 			c.silence.RecordTimeout()
+			c.timedOutAt.Store(new(time.Now()))
 		}
 		c.failure.Store(&err)
 		c.isAnswering.Store(false)

@@ -81,15 +81,17 @@ func TestJoinFollowsASilentOutageWithinItsLength(t *testing.T) {
 	}
 }
 
-func TestOneSilentIssuerDelaysAJoinByOneTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		startedAt, attemptCount := time.Now(), 0
-		require.NoError(t, joinUntilAnswered(t.Context(), NewPool(nil), 2, func(ctx context.Context) error {
-			if attemptCount++; attemptCount == 1 {
-				<-ctx.Done()
-			}
-			return ctx.Err()
-		}))
-		require.Equal(t, requestTimeout, time.Since(startedAt))
-	})
+func TestEachSilentIssuerDelaysAJoinByOneTimeout(t *testing.T) {
+	for silentCount := range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt, attemptCount := time.Now(), 0
+			require.NoError(t, joinUntilAnswered(t.Context(), NewPool(nil), 10, func(ctx context.Context) error {
+				if attemptCount++; attemptCount <= silentCount {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}))
+			require.Equal(t, time.Duration(silentCount)*requestTimeout, time.Since(startedAt))
+		})
+	}
 }

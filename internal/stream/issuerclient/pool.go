@@ -123,7 +123,7 @@ func (p *Pool) getConnection(issuer Issuer) *issuerConnection {
 		return connection
 	}
 	connection := newIssuerConnection(issuer, p.dial, p.certificates)
-	if p.budget != nil && !issuer.IsRenewal {
+	if p.budget != nil {
 		added := new(retry.Silence)
 		shared, _, _ := p.silences.PeekOrAdd(issuer.getSponsor(), added)
 		connection.silence = cmp.Or(shared, added)

@@ -15,7 +15,7 @@ const failureLifetime = 60 * second;
 /** An overloaded issuer's refusal, or a request that the page did not send because of one. */
 export class BusyError extends Error {
   constructor(retryDelay: Duration) {
-    super(`the issuers are overloaded or silent; retry in ${Math.round(retryDelay / second)} s`);
+    super(`an issuer is overloaded; retry in ${Math.round(retryDelay / second)} s`);
   }
 }
 
@@ -29,14 +29,19 @@ export class IssuerPool {
   /** Holds the issuers that did not answer their latest request, by URL. */
   private readonly failures = new Map<string, { error: unknown; failedAt: Time }>();
   private readonly retryTimes = new Map<string, Time>();
-  /** Holds the first failure since the latest answer, for each group of joins. */
-  private readonly silenceStarts = new Map<string, Time>();
+  /** Holds the first failure since the latest answer, and the time of the next attempt, for each group of joins. */
+  private readonly silences = new Map<string, { startedAt: Time; retryAt: Time }>();
   private readonly batchers = new Map<string, TicketBatcher>();
   private readonly ranks = new Map<string, number>();
   /** When the attempts so far are paid for. */
   private refilledAt = distantPast;
 
   constructor(private readonly drawRank: (url: string) => number = () => Math.random()) {}
+
+  /** Lets the next joins try at once, as after the device was offline. */
+  endSilences(): void {
+    this.silences.clear();
+  }
 
   /** Returns the batcher of group's requests to url. */
   getBatcher(group: string, url: string): TicketBatcher {
@@ -56,12 +61,14 @@ export class IssuerPool {
     return [...issuers].sort((left, right) => getFailureTime(left) - getFailureTime(right) || getRank(left) - getRank(right));
   }
 
-  /** Calls send, unless group has a retry delay, or url is failing and the retry budget is spent. */
+  /** Calls send, unless group has a retry delay, or url is failing and must wait or the retry budget is spent. */
   async sendRequest<Response>(group: string, url: string, send: () => Promise<Response>): Promise<Response> {
     const now = getTime();
     if (this.getRetryTime(group) > now) throw new BusyError(this.getRetryTime(group) - now);
     const failure = this.failures.get(url);
     if (failure) {
+      const silence = this.silences.get(group);
+      if (silence && failure.failedAt >= silence.startedAt && now < silence.retryAt) throw failure.error;
       if (this.refilledAt - now > (retryBurst - 1) * retryInterval) throw failure.error;
       this.refilledAt = Math.max(this.refilledAt, now) + retryInterval;
     }
@@ -76,24 +83,23 @@ export class IssuerPool {
 
   private recordAnswer(group: string, url: string): void {
     this.failures.delete(url);
-    this.silenceStarts.delete(group);
+    this.silences.delete(group);
   }
 
   /** Delays the next join by a random part of the silence. A refused handshake, and a link that a crowd saturates, carry no Retry-After. */
-  private recordSilence(group: string): void {
-    const now = getTime();
-    if (now - this.getRetryTime(group) > maxSilenceDelay) this.silenceStarts.delete(group); // The page has made no attempt meanwhile.
-    const silence = now - getOrAdd(this.silenceStarts, group, () => now);
-    const delay = silence < retryInterval ? 0 : Math.random() * Math.min(silence, maxSilenceDelay); // The first pass over the issuers is immediate.
-    this.retryTimes.set(group, Math.max(this.getRetryTime(group), now + delay));
+  private recordSilence(group: string, now: Time): void {
+    const previous = this.silences.get(group);
+    const startedAt = previous && now - previous.retryAt <= maxSilenceDelay ? previous.startedAt : now;
+    const delay = now - startedAt < retryInterval ? 0 : Math.random() * Math.min(now - startedAt, maxSilenceDelay);
+    this.silences.set(group, { startedAt, retryAt: now + delay });
   }
 
   private recordFailure(group: string, url: string, error: unknown): unknown {
     const { code, metadata } = ConnectError.from(error);
     const retryDelay = Math.min(Number(metadata.get("Retry-After")) * second, maxRetryDelay);
     if (code === Code.Unknown || code === Code.DeadlineExceeded) {
+      if (group.startsWith("join ")) this.recordSilence(group, getTime());
       this.failures.set(url, { error, failedAt: getTime() });
-      if (group.startsWith("join ")) this.recordSilence(group);
     } else if (code !== Code.Canceled) {
       this.recordAnswer(group, url);
     }
@@ -104,3 +110,4 @@ export class IssuerPool {
 }
 
 export const pageIssuerPool = new IssuerPool();
+globalThis.addEventListener?.("online", () => pageIssuerPool.endSilences());
