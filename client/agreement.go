@@ -32,38 +32,77 @@ func (p *nodePool) isTrusted(node *nodeConnection) bool {
 }
 
 // callTwoMembers is call for an answer that one member must not decide. It returns the first two answers of
-// different members that match, or a trusted member's answer twice. A record that changes faster than two calls never
-// has such answers.
+// different members that match, or a trusted member's answer twice. It asks two members at once, and all of them once
+// two have differed, so that a record which changes often is still read at one point of the log.
 func callTwoMembers[Request, Response any](
 	ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error), request *Request, isMatch func(a, b *Response) bool,
 ) (first, second *Response, err error) {
 	if err := checkQuerySize(request); err != nil {
 		return nil, nil, err
 	}
-	responses := map[uint64]*Response{} // The last of each member.
+	type answer struct {
+		node     *nodeConnection
+		response *Response
+		err      error
+	}
+	responses := map[*nodeConnection]*Response{} // The last of each node.
 	err = c.retry(ctx, func(current *attempt) error {
-		var response *Response
-		if err := c.runAttempt(ctx, current, daemoncalls.RetryLimits{}, func(ctx context.Context, node service) (err error) {
-			response, err = method(node, ctx, request)
-			return err
-		}); err != nil {
-			return err
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		nodes := c.selectAskedNodes(current, len(responses))
+		answers := make(chan answer, len(nodes))
+		for _, node := range nodes {
+			single := &attempt{node: node, timeout: current.timeout}
+			single.hasTriedAllNodes.Store(current.hasTriedAllNodes.Load())
+			go func() {
+				received := answer{node: node}
+				received.err = c.runAttempt(ctx, single, daemoncalls.RetryLimits{}, func(ctx context.Context, node service) (err error) {
+					received.response, err = method(node, ctx, request)
+					return err
+				})
+				answers <- received
+			}()
 		}
-		if first, second = response, response; c.nodes.isTrusted(current.node) {
-			return nil
-		}
-		for id, earlier := range responses {
-			if first = earlier; id != current.node.member.Id && isMatch(first, second) {
+		for range nodes {
+			received := <-answers
+			if received.err != nil && received.node == current.node {
+				return received.err
+			} else if received.err != nil {
+				c.nodes.failOver(received.node)
+				continue
+			}
+			if first, second = received.response, received.response; c.nodes.isTrusted(received.node) {
 				return nil
 			}
+			delete(responses, received.node)
+			for node, earlier := range responses {
+				if first = earlier; !node.isMember(received.node.member) && isMatch(first, second) {
+					delete(responses, node)
+					return nil
+				}
+			}
+			responses[received.node] = received.response
 		}
-		responses[current.node.member.Id] = response
 		return errUnconfirmed
 	})
 	if err != nil {
 		return nil, nil, err
 	}
+	for outvoted := range responses {
+		c.nodes.failOver(outvoted)
+	}
 	return first, second, nil
+}
+
+// selectAskedNodes returns the attempt's node, and those to ask with it after answerCount members have answered.
+func (c *Client) selectAskedNodes(current *attempt, answerCount int) []*nodeConnection {
+	switch {
+	case c.nodes.isTrusted(current.node) || answerCount == 1 || answerCount == 0 && current.refusal != nil:
+		return []*nodeConnection{current.node}
+	case answerCount == 0:
+		return slices.DeleteFunc([]*nodeConnection{current.node, c.nodes.selectNode(current.node)}, func(node *nodeConnection) bool { return node == nil })
+	}
+	return append(slices.DeleteFunc(c.nodes.listNodes(), func(node *nodeConnection) bool { return node.isMember(current.node.member) }), current.node)
 }
 
 // callAgreed is callTwoMembers for answers that must be equal.

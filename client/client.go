@@ -6,9 +6,9 @@
 // Queries are linearizable, and a transaction is applied at most once however often it is resent. A Client
 // takes no answer from a node that lacks what it has already seen, unless an administrator has restored the ledger.
 //
-// So that one lying node cannot mislead it, a Client takes the following only from two members that agree: the result of a
-// transaction, the list of members, a route, a sponsor, a key escrow, run logs, a membership, a settlement and every final
-// error. Any other answer, and the updates of Watch and WatchEvents, are one node's word.
+// So that one lying node cannot mislead it, a Client takes an answer, a final error, an event or a watch's update only from
+// two members that agree. The exceptions are GetNodeStatus and GetNetworkStanding, and what package verifier can check:
+// checkpoints, proofs and exports.
 package client
 
 import (

@@ -113,7 +113,6 @@ func (t markingTransport) Do(request *http.Request) (*http.Response, error) {
 	}
 	// A node sends no mark while it has no contact with a majority.
 	if mark, err := rpc.ParseHistoryMark(response.Header.Get(rpc.HistoryHeader)); err == nil {
-		t.node.lastMark.Store(&mark)
 		t.nodes.history.observeMark(seenMark{HistoryMark: mark, memberID: t.node.member.Id, isTrusted: t.nodes.isTrusted(t.node)})
 	}
 	return response, nil

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -35,8 +34,6 @@ type nodeConnection struct {
 	submitter  batchSubmitter
 	// receivedBytes counts what every socket to this node has read.
 	receivedBytes *byteCounter
-	// lastMark is that of the node's last response; nil before the first.
-	lastMark atomic.Pointer[rpc.HistoryMark]
 }
 
 func (n *nodeConnection) isMember(member *apiv1.LedgerMember) bool {

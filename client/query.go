@@ -52,14 +52,15 @@ func (c *Client) GetNetwork(ctx context.Context) (*apiv1.Network, error) {
 	return network, c.SetMembers(network.Members)
 }
 
-// GetNetworkStanding returns the current traffic and health of one sponsor's streams, or of all for sponsorID 0.
+// GetNetworkStanding returns the current traffic and health of one sponsor's streams, or of all for sponsorID 0. These
+// sums change with every report, so they are one member's word.
 func (c *Client) GetNetworkStanding(ctx context.Context, sponsorID SponsorID) (*apiv1.NetworkStanding, error) {
 	return call(ctx, c, service.GetNetworkStanding, &apiv1.GetNetworkStandingRequest{SponsorId: uint32(sponsorID)})
 }
 
 // GetBalance returns the spendable money of key, which is 0 for a key that the ledger does not know.
 func (c *Client) GetBalance(ctx context.Context, key PublicKey) (Amount, error) {
-	account, err := call(ctx, c, service.GetAccount, &apiv1.GetAccountRequest{Key: key.Bytes()})
+	account, err := callAgreed(ctx, c, service.GetAccount, &apiv1.GetAccountRequest{Key: key.Bytes()})
 	return Amount(account.GetBalance()), err
 }
 
@@ -96,32 +97,32 @@ func (c *Client) GetKeyEscrow(ctx context.Context, id SponsorID) (*apiv1.KeyEscr
 
 // ListSponsors returns one page of sponsors.
 func (c *Client) ListSponsors(ctx context.Context, request *apiv1.ListSponsorsRequest) (*apiv1.ListSponsorsResponse, error) {
-	return call(ctx, c, service.ListSponsors, request)
+	return callAgreed(ctx, c, service.ListSponsors, request)
 }
 
 // GetRelay returns the relay with the given id.
 func (c *Client) GetRelay(ctx context.Context, id RelayID) (*apiv1.Relay, error) {
-	return call(ctx, c, service.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: uint32(id)}})
+	return callAgreed(ctx, c, service.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: uint32(id)}})
 }
 
 // GetRelayByNodeKey returns the relay that nodeKey runs.
 func (c *Client) GetRelayByNodeKey(ctx context.Context, nodeKey PublicKey) (*apiv1.Relay, error) {
-	return call(ctx, c, service.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_NodeKey{NodeKey: nodeKey.Bytes()}})
+	return callAgreed(ctx, c, service.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_NodeKey{NodeKey: nodeKey.Bytes()}})
 }
 
 // ListRelays returns one page of relays.
 func (c *Client) ListRelays(ctx context.Context, request *apiv1.ListRelaysRequest) (*apiv1.ListRelaysResponse, error) {
-	return call(ctx, c, service.ListRelays, request)
+	return callAgreed(ctx, c, service.ListRelays, request)
 }
 
 // GetStream returns the stream with the given id.
 func (c *Client) GetStream(ctx context.Context, id StreamID) (*apiv1.Stream, error) {
-	return call(ctx, c, service.GetStream, &apiv1.GetStreamRequest{Id: uint32(id)})
+	return callAgreed(ctx, c, service.GetStream, &apiv1.GetStreamRequest{Id: uint32(id)})
 }
 
 // GetStreamByName returns the stream with the given name. sponsorID may be 0 when only one sponsor uses the name.
 func (c *Client) GetStreamByName(ctx context.Context, sponsorID SponsorID, name string) (*apiv1.Stream, error) {
-	return call(ctx, c, service.GetStream, &apiv1.GetStreamRequest{SponsorId: uint32(sponsorID), Name: name})
+	return callAgreed(ctx, c, service.GetStream, &apiv1.GetStreamRequest{SponsorId: uint32(sponsorID), Name: name})
 }
 
 // GetStreamRoute returns the keys and addresses that serve the stream with the given id.
@@ -131,13 +132,13 @@ func (c *Client) GetStreamRoute(ctx context.Context, id StreamID) (*apiv1.Stream
 
 // ListStreams returns one page of streams.
 func (c *Client) ListStreams(ctx context.Context, request *apiv1.ListStreamsRequest) (*apiv1.ListStreamsResponse, error) {
-	return call(ctx, c, service.ListStreams, request)
+	return callAgreed(ctx, c, service.ListStreams, request)
 }
 
 // QuoteStreams returns the registration fee of planned streams, or the *RejectionError that their publisher keys or their
 // number would cause.
 func (c *Client) QuoteStreams(ctx context.Context, request *apiv1.QuoteStreamsRequest) (registrationFee Amount, err error) {
-	quote, err := call(ctx, c, service.QuoteStreams, request)
+	quote, err := callAgreed(ctx, c, service.QuoteStreams, request)
 	if err != nil {
 		return 0, err
 	}
@@ -146,22 +147,22 @@ func (c *Client) QuoteStreams(ctx context.Context, request *apiv1.QuoteStreamsRe
 
 // GetCase returns an open or a closed case.
 func (c *Client) GetCase(ctx context.Context, id CaseID) (*apiv1.Case, error) {
-	return call(ctx, c, service.GetCase, &apiv1.GetCaseRequest{Id: uint64(id)})
+	return callAgreed(ctx, c, service.GetCase, &apiv1.GetCaseRequest{Id: uint64(id)})
 }
 
 // GetCaseLoss returns everything that a case has cost its accused.
 func (c *Client) GetCaseLoss(ctx context.Context, id CaseID) (*apiv1.CaseLoss, error) {
-	return call(ctx, c, service.GetCaseLoss, &apiv1.GetCaseRequest{Id: uint64(id)})
+	return callAgreed(ctx, c, service.GetCaseLoss, &apiv1.GetCaseRequest{Id: uint64(id)})
 }
 
 // ListCases returns one page of open or of closed cases, newest first.
 func (c *Client) ListCases(ctx context.Context, request *apiv1.ListCasesRequest) (*apiv1.ListCasesResponse, error) {
-	return call(ctx, c, service.ListCases, request)
+	return callAgreed(ctx, c, service.ListCases, request)
 }
 
 // Search finds relays, streams, sponsors and cases by ID, key prefix, name or address.
 func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
-	return call(ctx, c, service.Search, request)
+	return callAgreed(ctx, c, service.Search, request)
 }
 
 // GetMembership returns the frozen pool that the panels of epoch are drawn from.
@@ -176,37 +177,37 @@ func (c *Client) GetSettlement(ctx context.Context, request *apiv1.GetSettlement
 
 // ListEpochSummaries returns one page of the per-epoch series.
 func (c *Client) ListEpochSummaries(ctx context.Context, request *apiv1.ListEpochSummariesRequest) (*apiv1.ListEpochSummariesResponse, error) {
-	return call(ctx, c, service.ListEpochSummaries, request)
+	return callAgreed(ctx, c, service.ListEpochSummaries, request)
 }
 
 // ListEarnings returns one page of a relay's pay by epoch.
 func (c *Client) ListEarnings(ctx context.Context, request *apiv1.ListEarningsRequest) (*apiv1.ListEarningsResponse, error) {
-	return call(ctx, c, service.ListEarnings, request)
+	return callAgreed(ctx, c, service.ListEarnings, request)
 }
 
 // ListStatementLines returns one page of a sponsor's or a stream's charges by epoch.
 func (c *Client) ListStatementLines(ctx context.Context, request *apiv1.ListStatementLinesRequest) (*apiv1.ListStatementLinesResponse, error) {
-	return call(ctx, c, service.ListStatementLines, request)
+	return callAgreed(ctx, c, service.ListStatementLines, request)
 }
 
 // ListStatementColumns returns one large page of the lines of ListStatementLines, without their lists of relays.
 func (c *Client) ListStatementColumns(ctx context.Context, request *apiv1.ListStatementLinesRequest) (*apiv1.StatementColumns, error) {
-	return call(ctx, c, service.ListStatementColumns, request)
+	return callAgreed(ctx, c, service.ListStatementColumns, request)
 }
 
 // GetAccountStatement returns a key's opening and closing holdings for a period, and its movements summed by kind.
 func (c *Client) GetAccountStatement(ctx context.Context, request *apiv1.GetAccountStatementRequest) (*apiv1.AccountStatement, error) {
-	return call(ctx, c, service.GetAccountStatement, request)
+	return callAgreed(ctx, c, service.GetAccountStatement, request)
 }
 
 // ListMovements returns one page of the lines that GetAccountStatement sums.
 func (c *Client) ListMovements(ctx context.Context, request *apiv1.ListMovementsRequest) (*apiv1.ListMovementsResponse, error) {
-	return call(ctx, c, service.ListMovements, request)
+	return callAgreed(ctx, c, service.ListMovements, request)
 }
 
 // ListRelayQuality returns one page of the delivery quality that sponsors reported.
 func (c *Client) ListRelayQuality(ctx context.Context, request *apiv1.ListRelayQualityRequest) (*apiv1.ListRelayQualityResponse, error) {
-	return call(ctx, c, service.ListRelayQuality, request)
+	return callAgreed(ctx, c, service.ListRelayQuality, request)
 }
 
 // GetCheckpoint returns the newest threshold-signed checkpoint of the history.

@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/agreed"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // getWatchTimeout tolerates one late heartbeat.
@@ -17,23 +19,57 @@ func (c *Client) getWatchTimeout() time.Duration {
 }
 
 // Watch passes handle the state that request.Filter selects, and then each change and heartbeat, until ctx ends or
-// handle returns an error. Every update is complete: its parts are already merged. After a failover the watch
-// resumes from the last update, so the state never moves backward, and keeps the routes that it has of an interrupted one.
-// Routes share their endpoints and keys, so clone one before modifying it.
+// handle returns an error. Every update is complete, and two members have shown its records, so the first may replace
+// everything whatever request.KnownVersion is. After a failover the watch resumes from the last update. Do not modify a
+// record: later updates are compared with it.
 func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle func(*apiv1.WatchUpdate) error) error {
+	if c.nodes.isTrusted(c.nodes.selectNode(nil)) {
+		if err := c.watchTrusted(ctx, request, handle); !errors.Is(err, errUnconfirmed) {
+			return err
+		}
+	}
+	watchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	known := agreed.NewSnapshot(c.config.Genesis.Parameters)
+	var handleErr error
+	err := c.watchPair(watchContext, (&agreed.Agreement{
+		Filter: request.GetFilter(), Logger: c.nodes.history.logger, GetSnapshot: func() *agreed.Snapshot { return known }, OnClock: func(protocol.Timestamp) {},
+		OnAgreed: func(first, second *agreed.Snapshot, _ time.Time) {
+			if handleErr != nil {
+				return
+			}
+			update := known.NewUpdate(first, second, request.GetFilter())
+			known.ReduceUpdate(update)
+			known, _ = known.ApplyUpdate(update)
+			if handleErr = c.passUpdate(update, handle); handleErr != nil {
+				cancel()
+			}
+		},
+	}).OpenSource)
+	return cmp.Or(handleErr, err)
+}
+
+// watchTrusted is Watch on one member at a time. It returns errUnconfirmed once that member needs a second one.
+func (c *Client) watchTrusted(ctx context.Context, request *apiv1.WatchRequest, handle func(*apiv1.WatchUpdate) error) error {
 	cursor := newWatchCursor(request)
 	var abandonedCount atomic.Int32
 	return c.retry(ctx, func(current *attempt) error {
 		return c.watchNode(ctx, current, cursor, &abandonedCount, func(update *apiv1.WatchUpdate) error {
-			if len(update.Members) > 0 && c.nodes.isTrusted(current.node) {
-				if err := c.SetMembers(update.Members); err != nil {
-					return err
-				}
+			if !c.nodes.isTrusted(current.node) {
+				return errUnconfirmed
 			}
-			c.refreshMembersWhenDue()
-			return handle(update)
+			return c.passUpdate(update, handle)
 		})
 	})
+}
+
+func (c *Client) passUpdate(update *apiv1.WatchUpdate, handle func(*apiv1.WatchUpdate) error) error {
+	if len(update.Members) > 0 {
+		if err := c.SetMembers(update.Members); err != nil {
+			return err
+		}
+	}
+	return handle(update)
 }
 
 // watchCursor is what a watch keeps from one connection to the next.
@@ -89,39 +125,4 @@ func (c *Client) watchNode(ctx context.Context, current *attempt, cursor *watchC
 		cursor.assembler, cursor.hasPartialProgress = rpc.UpdateAssembler{}, false
 	}
 	return cmp.Or(malformedErr, err) // err would be final, but another node may be intact.
-}
-
-// WatchEvents passes handle each event from request.FirstSequence on, with its sequence number, in order and exactly
-// once, until ctx ends or handle returns an error. A FirstSequence of 1 replays the whole history; 0 starts with
-// the first event after the watch is established. A restore from a backup may reuse sequence numbers, and so ends
-// the watch with ErrHistoryChanged.
-func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequest, handle func(sequence uint64, event *apiv1.Event) error) error {
-	request = request.CloneVT()
-	var firstMark *rpc.HistoryMark
-	return c.retry(ctx, func(current *attempt) error {
-		isRestored := func() bool {
-			mark := current.node.lastMark.Load()
-			firstMark = cmp.Or(firstMark, mark)
-			return mark != nil && mark.LineageStartedAt > firstMark.LineageStartedAt
-		}
-		err := receiveStream(ctx, c, current, c.getWatchTimeout(), service.WatchEvents, request, func(response *apiv1.WatchEventsResponse) error {
-			if isRestored() {
-				return ErrHistoryChanged
-			}
-			c.refreshMembersWhenDue()
-			firstSequence := response.NextSequence - uint64(len(response.Events))
-			for index, event := range response.Events {
-				if err := handle(firstSequence+uint64(index), event); err != nil {
-					return err
-				}
-			}
-			request.FirstSequence = response.NextSequence
-			current.recordProgress()
-			return nil
-		})
-		if isRestored() {
-			return finalError{fmt.Errorf("%w: it was restored from a backup", ErrHistoryChanged)}
-		}
-		return err
-	})
 }

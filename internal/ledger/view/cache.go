@@ -111,7 +111,7 @@ func (v *View) loadCache() error {
 		}
 	}
 	v.publishUpdate(update)
-	v.GetSnapshot().isCached = true // New has not returned yet.
+	v.GetSnapshot().MarkCached() // New has not returned yet.
 	// The genesis members are the client's default. A list that differs from them was learned later.
 	client := v.config.Client
 	if slices.EqualFunc(client.Members(), client.Genesis().Members, (*apiv1.LedgerMember).EqualVT) {

@@ -136,7 +136,7 @@ func FuzzDecodeCache(f *testing.F) {
 		checksum, err := computeCacheChecksum(fixtureNetwork, fixtureFilter, input)
 		require.NoError(t, err)
 		if update, err := decodeCache(fixtureNetwork, fixtureFilter, slices.Concat([]byte(cacheHeader), checksum, input)); err == nil {
-			newSampleSnapshot().applyUpdate(update)
+			newSampleSnapshot().ApplyUpdate(update)
 		}
 	})
 }

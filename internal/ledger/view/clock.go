@@ -5,13 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/ledger/agreed"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
-	// maxUpdateDelay is how long an update may take from the ledger, beyond the age of its round.
-	maxUpdateDelay = time.Second
 	// lateRoundsPerQuery is the number of consecutive late rounds after which the view queries the ledger's time.
 	lateRoundsPerQuery = 2
 )
@@ -51,7 +50,7 @@ func (c *networkClock) observeRound(ledgerTime protocol.Timestamp) (correction t
 	}
 	c.latestLedgerTime = ledgerTime
 	switch lag := c.anchorTime.Add(time.Since(c.anchoredAt)).Sub(ledgerTime.Time()); {
-	case lag <= c.roundLength+maxUpdateDelay:
+	case lag <= c.roundLength+agreed.MaxUpdateDelay:
 		correction = max(0, -lag)
 	case !c.queriedAt.IsZero() && ledgerTime > c.queriedTime:
 		if provenLead := lag - time.Since(c.queriedAt); provenLead > 0 {
@@ -91,7 +90,7 @@ func (v *View) Now() time.Time {
 
 func (v *View) synchronizeClock(ledgerTime protocol.Timestamp) (needsQuery bool) {
 	correction, needsQuery := v.clock.observeRound(ledgerTime)
-	if correction.Abs() > maxUpdateDelay {
+	if correction.Abs() > agreed.MaxUpdateDelay {
 		v.config.Logger.Warn("this machine's clock differs from the ledger's, which now applies", "correction", correction.Round(time.Millisecond))
 	}
 	return needsQuery

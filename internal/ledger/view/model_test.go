@@ -93,7 +93,7 @@ func (f *follower) receiveUpdate(t require.TestingT) {
 		f.lastUpdate, err = f.assembler.AddPart(part)
 		return err
 	}))
-	f.snapshot, _ = f.snapshot.applyUpdate(f.lastUpdate)
+	f.snapshot, _ = f.snapshot.ApplyUpdate(f.lastUpdate)
 }
 
 // receiveIfWoken takes no heartbeat, so a missed wake-up leaves the follower stale.
@@ -343,7 +343,7 @@ func TestFirstViewArrivesAlthoughNoConnectionCarriesAllOfIt(t *testing.T) {
 		f.lastUpdate, err = f.assembler.AddPart(part)
 		return err
 	}))
-	f.snapshot, _ = f.snapshot.applyUpdate(f.lastUpdate)
+	f.snapshot, _ = f.snapshot.ApplyUpdate(f.lastUpdate)
 	require.Empty(t, findDifference(n.State, f.filter, f.snapshot))
 }
 

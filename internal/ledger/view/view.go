@@ -21,11 +21,15 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/agreed"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
+
+// Snapshot is the view at one point of the ledger's log.
+type Snapshot = agreed.Snapshot
 
 // Config configures a View.
 type Config struct {
@@ -84,11 +88,7 @@ func New(config Config) *View {
 	}
 	roundLength := time.Duration(config.Client.Genesis().GetParameters().GetRoundMs()) * time.Millisecond
 	view := &View{config: config, clock: newNetworkClock(config.Now(), roundLength), cacheStale: make(chan struct{}, 1)}
-	view.snapshot.Store(&Snapshot{
-		Parameters: config.Client.Genesis().GetParameters(),
-		Status:     &apiv1.NetworkStatus{},
-		superseded: make(chan struct{}),
-	})
+	view.snapshot.Store(agreed.NewSnapshot(config.Client.Genesis().GetParameters()))
 	if err := view.loadCache(); err != nil {
 		config.Logger.Warn("ignoring the ledger view cache", "path", config.CachePath, "error", err)
 	}
@@ -109,7 +109,7 @@ func (v *View) Run(ctx context.Context) error {
 		tasks.Go(func() { v.sendKeepAlives(taskContext) })
 	}
 	var isQuerying atomic.Bool
-	sources := &agreement{view: v, onClock: func(ledgerTime protocol.Timestamp) {
+	sources := &agreed.Agreement{Filter: v.config.Filter, Logger: v.config.Logger, GetSnapshot: v.GetSnapshot, OnAgreed: v.publishAgreed, OnClock: func(ledgerTime protocol.Timestamp) {
 		if v.synchronizeClock(ledgerTime) && !isQuerying.Swap(true) {
 			tasks.Go(func() {
 				defer isQuerying.Store(false)
@@ -117,7 +117,7 @@ func (v *View) Run(ctx context.Context) error {
 			})
 		}
 	}}
-	err := v.config.Client.WatchPair(ctx, sources.openSource)
+	err := v.config.Client.WatchPair(ctx, sources.OpenSource)
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The end of ctx is the regular shutdown.
 	}
@@ -135,7 +135,7 @@ func (v *View) publishAgreed(first, second *Snapshot, receivedAt time.Time) {
 		}
 		v.hasAdoptedMembers = true
 	}
-	if v.publishUpdateLocked(v.GetSnapshot().newAgreedUpdate(first, second, v.config.Filter)) {
+	if v.publishUpdateLocked(v.GetSnapshot().NewUpdate(first, second, v.config.Filter)) {
 		select {
 		case v.cacheStale <- struct{}{}:
 		default:
@@ -151,9 +151,9 @@ func (v *View) publishUpdate(update *apiv1.WatchUpdate) (recordsChanged bool) {
 
 func (v *View) publishUpdateLocked(update *apiv1.WatchUpdate) (recordsChanged bool) {
 	previous := v.GetSnapshot()
-	next, recordsChanged := previous.applyUpdate(update)
+	next, recordsChanged := previous.ApplyUpdate(update)
 	v.snapshot.Store(next)
-	close(previous.superseded)
+	previous.MarkSuperseded()
 	return recordsChanged
 }
 
@@ -170,7 +170,7 @@ func (v *View) Follow(ctx context.Context) iter.Seq[*Snapshot] {
 				return
 			}
 			select {
-			case <-snapshot.superseded:
+			case <-snapshot.Superseded():
 			case <-ctx.Done():
 			}
 		}
@@ -216,7 +216,7 @@ func (v *View) sendKeepAlives(ctx context.Context) {
 		// A relay that lags refuses its new streams, which auditors excuse only while it is absent.
 		var updated <-chan struct{}
 		if snapshot := v.GetSnapshot(); v.proveLag(ctx, genesis.GetPresenceGrace(joined.Parameters)) {
-			updated = snapshot.superseded
+			updated = snapshot.Superseded()
 		} else if v.config.IsAvailable == nil || v.config.IsAvailable() {
 			if err := v.sendKeepAlive(ctx, genesis.GetPresenceInterval(joined.Parameters)); errors.Is(err, client.ErrInvalidRequest) {
 				v.config.Logger.Error("the ledger refused a keepalive; the relay is unpaid while absent", "error", err)

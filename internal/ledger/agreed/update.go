@@ -1,4 +1,4 @@
-package view
+package agreed
 
 import (
 	"cmp"
@@ -8,10 +8,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// newAgreedUpdate returns the update from s to the state of two members that have the same records.
-func (s *Snapshot) newAgreedUpdate(first, second *Snapshot, filter *apiv1.WatchFilter) *apiv1.WatchUpdate {
+// NewUpdate returns the update from s to the state of two members that have the same records.
+func (s *Snapshot) NewUpdate(first, second *Snapshot, filter *apiv1.WatchFilter) *apiv1.WatchUpdate {
 	update := &apiv1.WatchUpdate{Version: min(first.Version, second.Version), Status: mergeStatuses(s.Status, first.Status, second.Status)}
 	if !hasSameRecords(s, first, filter) {
 		update.ReplacesAll, update.Members, update.Relay = true, first.Members, first.Relay
@@ -24,6 +25,19 @@ func (s *Snapshot) newAgreedUpdate(first, second *Snapshot, filter *apiv1.WatchF
 		}
 	}
 	return update
+}
+
+// ReduceUpdate changes an update that replaces everything into the equivalent one with only what differs from s, if there is one.
+func (s *Snapshot) ReduceUpdate(update *apiv1.WatchUpdate) {
+	if !update.ReplacesAll || s.Version == 0 || s.Relay != nil && update.Relay == nil ||
+		len(findRemoved(s.Sponsors, update, update.Sponsors, (*apiv1.Sponsor).GetId, nil, nil)) > 0 {
+		return
+	}
+	update.RemovedStreamIds = findRemoved(s.Routes, update, update.Routes, (*apiv1.StreamRoute).GetStreamId, nil, nil)
+	update.RemovedCaseIds = findRemoved(s.Cases, update, update.Cases, (*apiv1.Case).GetId, nil, nil)
+	update.Routes = slices.DeleteFunc(update.Routes, func(route *apiv1.StreamRoute) bool { return route.EqualVT(s.Routes[protocol.StreamID(route.StreamId)]) })
+	update.Cases = slices.DeleteFunc(update.Cases, func(open *apiv1.Case) bool { return open.EqualVT(s.Cases[protocol.CaseID(open.Id)]) })
+	update.ReplacesAll = false
 }
 
 // mergeStatuses combines the statuses of two members, which are rarely of the same round. A number is the median of the

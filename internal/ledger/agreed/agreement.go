@@ -1,6 +1,8 @@
-package view
+// Package agreed follows the watches of two ledger members, and yields the states that both have shown.
+package agreed
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -13,18 +15,25 @@ import (
 )
 
 const (
+	// MaxUpdateDelay is how long an update may take from the ledger, beyond the age of its round.
+	MaxUpdateDelay = time.Second
 	// maxCandidates is how many changes one member may be ahead of the other while the view still follows each.
 	maxCandidates = 8
 	// maxTimeoutDoublings lets a large update arrive from the second member on a slow link.
 	maxTimeoutDoublings = 8
 )
 
-// agreement publishes a state once two members have each shown it. One lying member can delay the view, until its
+// Agreement publishes a state once two members have each shown it. One lying member can delay the view, until its
 // difference from the other gets it replaced, but cannot change a record.
-type agreement struct {
-	view *View
-	// onClock receives each time of the ledger that the other member's last update supports.
-	onClock func(protocol.Timestamp)
+type Agreement struct {
+	Filter *apiv1.WatchFilter
+	Logger *slog.Logger
+	// GetSnapshot returns the state after the last call of OnAgreed.
+	GetSnapshot func() *Snapshot
+	// OnAgreed receives the states of two members that have the same records. The earlier arrived at receivedAt.
+	OnAgreed func(first, second *Snapshot, receivedAt time.Time)
+	// OnClock receives each time of the ledger that the other member's last update supports.
+	OnClock func(protocol.Timestamp)
 
 	mutex   sync.Mutex
 	sources []*source
@@ -36,7 +45,7 @@ type agreement struct {
 
 // source is the state according to one member.
 type source struct {
-	agreement *agreement
+	agreement *Agreement
 	replace   func()
 	latest    *Snapshot
 	// candidates holds the states since the last agreed one, that included, oldest first. It is empty before the first update.
@@ -47,11 +56,11 @@ type source struct {
 
 var _ daemoncalls.MemberWatch = (*source)(nil)
 
-// openSource starts from the agreed state. After a replacement it starts from nothing, in case that state was the cause.
-func (a *agreement) openSource(replace func()) (*apiv1.WatchRequest, daemoncalls.MemberWatch) {
+// OpenSource starts from the agreed state. After a replacement it starts from nothing, in case that state was the cause.
+func (a *Agreement) OpenSource(replace func()) (*apiv1.WatchRequest, daemoncalls.MemberWatch) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	known, filter := a.view.GetSnapshot(), a.view.config.Filter
+	known, filter := a.GetSnapshot(), a.Filter
 	request := &apiv1.WatchRequest{Filter: filter, KnownVersion: known.Version, KnownTimeMs: known.Status.GetTimeMs()}
 	isOfOtherKey := filter.GetSponsorKey() != nil && !known.HasSponsorKey(filter.GetSponsorKey())
 	if isOfOtherKey || a.replacementCount > 0 {
@@ -86,13 +95,13 @@ func (s *source) HandleUpdate(update *apiv1.WatchUpdate, isTrusted bool) {
 		other = s
 	}
 	if ledgerTime := protocol.Timestamp(s.latest.Status.GetTimeMs()); ledgerTime != 0 && other.supportsTime(ledgerTime) {
-		a.onClock(ledgerTime)
+		a.OnClock(ledgerTime)
 	}
 	for index, candidate := range slices.Backward(other.candidates) {
 		if !a.isSameState(s.latest, candidate) {
 			continue
 		}
-		a.view.publishAgreed(s.latest, candidate, other.receivedAt)
+		a.OnAgreed(s.latest, candidate, other.receivedAt)
 		other.candidates = other.candidates[index:]
 		s.candidates = s.candidates[len(s.candidates)-1:]
 		if index > 0 || candidate == other.latest { // Otherwise s may be withholding the change that other has shown since.
@@ -114,7 +123,7 @@ func (s *source) addUpdate(update *apiv1.WatchUpdate, other *source) {
 			update.Routes[index] = other.latest.Routes[protocol.StreamID(route.GetStreamId())]
 		}
 	}
-	s.latest, _ = s.latest.applyUpdate(update)
+	s.latest, _ = s.latest.ApplyUpdate(update)
 	s.receivedAt = time.Now()
 	s.candidates = append(slices.Clip(s.candidates[max(0, len(s.candidates)+1-maxCandidates):]), s.latest)
 }
@@ -125,23 +134,28 @@ func (s *source) supportsTime(ledgerTime protocol.Timestamp) bool {
 		return false
 	}
 	lead := ledgerTime.Sub(protocol.Timestamp(s.latest.Status.GetTimeMs()))
-	return lead >= 0 && lead <= time.Since(s.receivedAt)+s.agreement.view.clock.roundLength+maxUpdateDelay
+	return lead >= 0 && lead <= time.Since(s.receivedAt)+s.agreement.getMaxAge()
+}
+
+// getMaxAge bounds how far an update's time lags behind the ledger's clocks.
+func (a *Agreement) getMaxAge() time.Duration {
+	return time.Duration(a.GetSnapshot().Parameters.GetRoundMs())*time.Millisecond + MaxUpdateDelay
 }
 
 // getTolerance covers the time between two heartbeats of a member.
-func (a *agreement) getTolerance() time.Duration {
-	return rpc.GetHeartbeatInterval(a.view.GetSnapshot().Parameters) + a.view.clock.roundLength + maxUpdateDelay
+func (a *Agreement) getTolerance() time.Duration {
+	return rpc.GetHeartbeatInterval(a.GetSnapshot().Parameters) + a.getMaxAge()
 }
 
 // isSameState ignores the sponsors of no route, which a member never removes. It bounds the difference in time, so that no
 // member can hold the view's time still.
-func (a *agreement) isSameState(first, second *Snapshot) bool {
+func (a *Agreement) isSameState(first, second *Snapshot) bool {
 	return protocol.Timestamp(first.Status.GetTimeMs()).Sub(protocol.Timestamp(second.Status.GetTimeMs())).Abs() <= a.getTolerance() &&
-		rpc.HaveSameTerms(first.Status, second.Status) && hasSameRecords(first, second, a.view.config.Filter)
+		rpc.HaveSameTerms(first.Status, second.Status) && hasSameRecords(first, second, a.Filter)
 }
 
 // replaceSourceIfDue cannot know which member is wrong. It tries the one that is behind, and then the one that has stayed.
-func (a *agreement) replaceSourceIfDue(updated, other *source) {
+func (a *Agreement) replaceSourceIfDue(updated, other *source) {
 	if a.differsSince.IsZero() {
 		a.differsSince = time.Now()
 	}
@@ -154,7 +168,7 @@ func (a *agreement) replaceSourceIfDue(updated, other *source) {
 			replaced = updated
 		}
 	}
-	a.view.config.Logger.Warn("two ledger members do not show the same state; watching another one", "duration", time.Since(a.differsSince).Round(time.Millisecond))
+	a.Logger.Warn("two ledger members do not show the same state; watching another one", "duration", time.Since(a.differsSince).Round(time.Millisecond))
 	a.differsSince = time.Now()
 	a.replacementCount++
 	replaced.replace()

@@ -1,6 +1,7 @@
-package view
+package agreed
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -35,6 +36,17 @@ type Snapshot struct {
 // maxClosedCases lets a consumer that skips snapshots still see its recent verdicts.
 const maxClosedCases = 32
 
+// NewSnapshot returns the state before the first update.
+func NewSnapshot(parameters *apiv1.Parameters) *Snapshot {
+	return &Snapshot{Parameters: parameters, Status: new(apiv1.NetworkStatus), superseded: make(chan struct{})}
+}
+
+// MarkCached must precede the snapshot's publication.
+func (s *Snapshot) MarkCached() { s.isCached = true }
+
+// MarkSuperseded closes Superseded.
+func (s *Snapshot) MarkSuperseded() { close(s.superseded) }
+
 // IsCached reports whether the snapshot is from the cache file, and the ledger has not answered since.
 func (s *Snapshot) IsCached() bool { return s.isCached }
 
@@ -63,8 +75,8 @@ func (s *Snapshot) DiffRoutes(previous *Snapshot) (changed []*apiv1.StreamRoute,
 	return changed, removed
 }
 
-// applyUpdate returns the snapshot that follows s, and whether anything besides the status and the cases changed.
-func (s *Snapshot) applyUpdate(update *apiv1.WatchUpdate) (next *Snapshot, recordsChanged bool) {
+// ApplyUpdate returns the snapshot that follows s, and whether anything besides the status and the cases changed.
+func (s *Snapshot) ApplyUpdate(update *apiv1.WatchUpdate) (next *Snapshot, recordsChanged bool) {
 	successor := *s
 	next = &successor
 	next.Version, next.isCached, next.superseded = update.Version, false, make(chan struct{})
@@ -163,4 +175,16 @@ func (s *Snapshot) GetOwnSponsor() *apiv1.Sponsor {
 		return sponsor
 	}
 	return nil
+}
+
+// HasSponsorKey reports whether key is the own key or the service key of the sponsor of GetOwnSponsor.
+func (s *Snapshot) HasSponsorKey(key []byte) bool {
+	sponsor := s.GetOwnSponsor()
+	return bytes.Equal(sponsor.GetKey(), key) || bytes.Equal(sponsor.GetServices().GetServiceKey(), key)
+}
+
+// LacksEndorsement reports whether s is a sponsor's cache without an endorsement of serviceKey, which the ledger may have.
+func (s *Snapshot) LacksEndorsement(serviceKey []byte) bool {
+	services := s.GetOwnSponsor().GetServices()
+	return s.isCached && services != nil && (len(services.Endorsement) == 0 || !s.HasSponsorKey(serviceKey))
 }
