@@ -58,6 +58,11 @@ func (c *Client) GetNetworkStanding(ctx context.Context, sponsorID SponsorID) (*
 	return call(ctx, c, service.GetNetworkStanding, &apiv1.GetNetworkStandingRequest{SponsorId: uint32(sponsorID)})
 }
 
+// GetAuditAllowance returns the audit messages that a sponsor's sentinels may send.
+func (c *Client) GetAuditAllowance(ctx context.Context, id SponsorID) (*apiv1.AuditAllowance, error) {
+	return call(ctx, c, service.GetAuditAllowance, &apiv1.GetAuditAllowanceRequest{SponsorId: uint32(id)})
+}
+
 // GetBalance returns the spendable money of key, which is 0 for a key that the ledger does not know.
 func (c *Client) GetBalance(ctx context.Context, key PublicKey) (Amount, error) {
 	account, err := callAgreed(ctx, c, service.GetAccount, &apiv1.GetAccountRequest{Key: key.Bytes()})

@@ -52,6 +52,7 @@ is the design on paper that preceded the code.
 | | [audit-policy](audit-policy.md) | Version 2: one score, sampler, test and budget; supersedes the entries on sampling, the sentinel and peers |
 | | [audit-review](audit-review.md) | Ways to frame a relay or evade a sample in version 2, and those still open |
 | | [audit-budget](audit-budget.md) | One kind of token bucket for every audit budget; supersedes panel-budget |
+| | [audit-pool](audit-pool.md) | One prepaid budget on the ledger for sentinels and panels; supersedes audit-budget |
 | | [peer-checks](peer-checks.md) | Peers' short checks, and the delay without a sentinel |
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
 | | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |

@@ -716,10 +716,8 @@ type SentinelRecord struct {
 	Samples   *SampleSummary         `protobuf:"bytes,3,opt,name=samples,proto3" json:"samples,omitempty"`
 	// Rules 2, with CHARGE_UNAVAILABLE. The samples count path faults, so they only open a case and are no evidence.
 	HasPathFaults bool `protobuf:"varint,4,opt,name=has_path_faults,json=hasPathFaults,proto3" json:"has_path_faults,omitempty"`
-	// Rules 4. Audit messages that the sentinel has taken from its own budget, and adds to that of the panels.
-	FundedMessages uint32 `protobuf:"varint,70,opt,name=funded_messages,json=fundedMessages,proto3" json:"funded_messages,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SentinelRecord) Reset() {
@@ -778,13 +776,6 @@ func (x *SentinelRecord) GetHasPathFaults() bool {
 		return x.HasPathFaults
 	}
 	return false
-}
-
-func (x *SentinelRecord) GetFundedMessages() uint32 {
-	if x != nil {
-		return x.FundedMessages
-	}
-	return 0
 }
 
 // SampleSummary states what one auditor observed.
@@ -1242,8 +1233,10 @@ type Panel struct {
 	CountsFromMs int64 `protobuf:"varint,70,opt,name=counts_from_ms,json=countsFromMs,proto3" json:"counts_from_ms,omitempty"`
 	// Rules 4. When the accused first announced a restart to this panel, or 0. Seats count no miss of that restart.
 	RestartedAtMs int64 `protobuf:"varint,71,opt,name=restarted_at_ms,json=restartedAtMs,proto3" json:"restarted_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Rules 4. The audit messages that the panel holds until it ends, with its votes.
+	ReservedMessages uint64 `protobuf:"varint,90,opt,name=reserved_messages,json=reservedMessages,proto3" json:"reserved_messages,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Panel) Reset() {
@@ -1398,6 +1391,13 @@ func (x *Panel) GetCountsFromMs() int64 {
 func (x *Panel) GetRestartedAtMs() int64 {
 	if x != nil {
 		return x.RestartedAtMs
+	}
+	return 0
+}
+
+func (x *Panel) GetReservedMessages() uint64 {
+	if x != nil {
+		return x.ReservedMessages
 	}
 	return 0
 }
@@ -1677,11 +1677,9 @@ type Case struct {
 	// flags supported those cases. The treasury owes the fees once a successor has evidence or finds a fault.
 	ContingentSeatFees []*OwedSeatFee `protobuf:"bytes,40,rep,name=contingent_seat_fees,json=contingentSeatFees,proto3" json:"contingent_seat_fees,omitempty"`
 	// Rules 4. The start of the follow-up window of the case's last confirmation, or 0 without one.
-	FollowUpAtMs int64 `protobuf:"varint,70,opt,name=follow_up_at_ms,json=followUpAtMs,proto3" json:"follow_up_at_ms,omitempty"`
-	// Rules 4. The part of the sentinels' funded_messages that no panel has needed yet.
-	FundedMessages uint64 `protobuf:"varint,71,opt,name=funded_messages,json=fundedMessages,proto3" json:"funded_messages,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FollowUpAtMs  int64 `protobuf:"varint,70,opt,name=follow_up_at_ms,json=followUpAtMs,proto3" json:"follow_up_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -1941,13 +1939,6 @@ func (x *Case) GetContingentSeatFees() []*OwedSeatFee {
 func (x *Case) GetFollowUpAtMs() int64 {
 	if x != nil {
 		return x.FollowUpAtMs
-	}
-	return 0
-}
-
-func (x *Case) GetFundedMessages() uint64 {
-	if x != nil {
-		return x.FundedMessages
 	}
 	return 0
 }
@@ -2305,8 +2296,10 @@ type PanelBudget struct {
 	MinSpentBillionths []uint64 `protobuf:"varint,4,rep,packed,name=min_spent_billionths,json=minSpentBillionths,proto3" json:"min_spent_billionths,omitempty"`
 	// NetworkStatus.deliveries_per_epoch at each of those ticks since traffic started.
 	RecentDeliveries []uint64 `protobuf:"varint,5,rep,packed,name=recent_deliveries,json=recentDeliveries,proto3" json:"recent_deliveries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rules 4. It replaces unused_messages, min_spent_billionths and recent_deliveries, and determines spent_billionths.
+	Pool          *AuditPool `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PanelBudget) Reset() {
@@ -2374,6 +2367,283 @@ func (x *PanelBudget) GetRecentDeliveries() []uint64 {
 	return nil
 }
 
+func (x *PanelBudget) GetPool() *AuditPool {
+	if x != nil {
+		return x.Pool
+	}
+	return nil
+}
+
+// AuditPool is the budget that pays for flags, panels, sentinels and withholding receipts. Amounts are audit messages.
+type AuditPool struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the deliveries of the last epoch length have earned.
+	Capacity int64 `protobuf:"varint,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// The part of the capacity that is spent and not yet refilled.
+	Deficit int64 `protobuf:"varint,2,opt,name=deficit,proto3" json:"deficit,omitempty"`
+	// The charges and the capacity of each recent tick, oldest first.
+	Charges    []int64 `protobuf:"varint,3,rep,packed,name=charges,proto3" json:"charges,omitempty"`
+	Capacities []int64 `protobuf:"varint,4,rep,packed,name=capacities,proto3" json:"capacities,omitempty"`
+	// The part of the reported deliveries that was unconfirmed at each tick of the last epoch length, in basis points.
+	UnconfirmedBasisPoints []uint32 `protobuf:"varint,5,rep,packed,name=unconfirmed_basis_points,json=unconfirmedBasisPoints,proto3" json:"unconfirmed_basis_points,omitempty"`
+	// The sponsors with a deficit or a running sentinel, by ascending sponsor_id.
+	Sponsors []*SponsorAuditAccount `protobuf:"bytes,6,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	// The sum of reserved_messages over the live panels.
+	Reserved      int64 `protobuf:"varint,7,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditPool) Reset() {
+	*x = AuditPool{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditPool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditPool) ProtoMessage() {}
+
+func (x *AuditPool) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditPool.ProtoReflect.Descriptor instead.
+func (*AuditPool) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AuditPool) GetCapacity() int64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *AuditPool) GetDeficit() int64 {
+	if x != nil {
+		return x.Deficit
+	}
+	return 0
+}
+
+func (x *AuditPool) GetCharges() []int64 {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+func (x *AuditPool) GetCapacities() []int64 {
+	if x != nil {
+		return x.Capacities
+	}
+	return nil
+}
+
+func (x *AuditPool) GetUnconfirmedBasisPoints() []uint32 {
+	if x != nil {
+		return x.UnconfirmedBasisPoints
+	}
+	return nil
+}
+
+func (x *AuditPool) GetSponsors() []*SponsorAuditAccount {
+	if x != nil {
+		return x.Sponsors
+	}
+	return nil
+}
+
+func (x *AuditPool) GetReserved() int64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+// SponsorAuditAccount limits what one sponsor takes from the lower half of the AuditPool.
+type SponsorAuditAccount struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	Deficit   int64                  `protobuf:"varint,2,opt,name=deficit,proto3" json:"deficit,omitempty"`
+	// The sponsor's sentinel counts as running before this round.
+	WatchedUntilRound uint64 `protobuf:"varint,3,opt,name=watched_until_round,json=watchedUntilRound,proto3" json:"watched_until_round,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SponsorAuditAccount) Reset() {
+	*x = SponsorAuditAccount{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SponsorAuditAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SponsorAuditAccount) ProtoMessage() {}
+
+func (x *SponsorAuditAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SponsorAuditAccount.ProtoReflect.Descriptor instead.
+func (*SponsorAuditAccount) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SponsorAuditAccount) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+func (x *SponsorAuditAccount) GetDeficit() int64 {
+	if x != nil {
+		return x.Deficit
+	}
+	return 0
+}
+
+func (x *SponsorAuditAccount) GetWatchedUntilRound() uint64 {
+	if x != nil {
+		return x.WatchedUntilRound
+	}
+	return 0
+}
+
+// ChargeAuditBudget pays for the samples that a sentinel is about to take, or for the reports and receipts that a sponsor
+// has received. Signed by the service key. Rules 4.
+type ChargeAuditBudget struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MessageCount uint64                 `protobuf:"varint,1,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	// True from a sentinel, which thereby shows that it runs.
+	IsSentinel    bool `protobuf:"varint,2,opt,name=is_sentinel,json=isSentinel,proto3" json:"is_sentinel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChargeAuditBudget) Reset() {
+	*x = ChargeAuditBudget{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChargeAuditBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChargeAuditBudget) ProtoMessage() {}
+
+func (x *ChargeAuditBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChargeAuditBudget.ProtoReflect.Descriptor instead.
+func (*ChargeAuditBudget) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ChargeAuditBudget) GetMessageCount() uint64 {
+	if x != nil {
+		return x.MessageCount
+	}
+	return 0
+}
+
+func (x *ChargeAuditBudget) GetIsSentinel() bool {
+	if x != nil {
+		return x.IsSentinel
+	}
+	return false
+}
+
+// AuditAllowance is one sponsor's part of the AuditPool, in audit messages.
+type AuditAllowance struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Capacity int64                  `protobuf:"varint,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// What its sentinels may spend now. A debt is negative.
+	Balance       int64 `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditAllowance) Reset() {
+	*x = AuditAllowance{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditAllowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditAllowance) ProtoMessage() {}
+
+func (x *AuditAllowance) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditAllowance.ProtoReflect.Descriptor instead.
+func (*AuditAllowance) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AuditAllowance) GetCapacity() int64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *AuditAllowance) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
 // AuditSpending is the audit messages of the panels that ended in one interval, by admission class.
 type AuditSpending struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2385,7 +2655,7 @@ type AuditSpending struct {
 
 func (x *AuditSpending) Reset() {
 	*x = AuditSpending{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2667,7 @@ func (x *AuditSpending) String() string {
 func (*AuditSpending) ProtoMessage() {}
 
 func (x *AuditSpending) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2680,7 @@ func (x *AuditSpending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSpending.ProtoReflect.Descriptor instead.
 func (*AuditSpending) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditSpending) GetIntervalEndMs() int64 {
@@ -2442,7 +2712,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2724,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2737,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -2515,7 +2785,7 @@ type WithholdPay struct {
 
 func (x *WithholdPay) Reset() {
 	*x = WithholdPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2797,7 @@ func (x *WithholdPay) String() string {
 func (*WithholdPay) ProtoMessage() {}
 
 func (x *WithholdPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2810,7 @@ func (x *WithholdPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdPay.ProtoReflect.Descriptor instead.
 func (*WithholdPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WithholdPay) GetEpoch() uint64 {
@@ -2593,7 +2863,7 @@ type WithholdingClaim struct {
 
 func (x *WithholdingClaim) Reset() {
 	*x = WithholdingClaim{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2875,7 @@ func (x *WithholdingClaim) String() string {
 func (*WithholdingClaim) ProtoMessage() {}
 
 func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2888,7 @@ func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdingClaim.ProtoReflect.Descriptor instead.
 func (*WithholdingClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WithholdingClaim) GetRelayId() uint32 {
@@ -2675,7 +2945,7 @@ type OutagePart struct {
 
 func (x *OutagePart) Reset() {
 	*x = OutagePart{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2957,7 @@ func (x *OutagePart) String() string {
 func (*OutagePart) ProtoMessage() {}
 
 func (x *OutagePart) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2970,7 @@ func (x *OutagePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutagePart.ProtoReflect.Descriptor instead.
 func (*OutagePart) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OutagePart) GetOutageMs() uint64 {
@@ -2728,7 +2998,7 @@ type EpochOutage struct {
 
 func (x *EpochOutage) Reset() {
 	*x = EpochOutage{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +3010,7 @@ func (x *EpochOutage) String() string {
 func (*EpochOutage) ProtoMessage() {}
 
 func (x *EpochOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +3023,7 @@ func (x *EpochOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochOutage.ProtoReflect.Descriptor instead.
 func (*EpochOutage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EpochOutage) GetEpoch() uint64 {
@@ -2792,7 +3062,7 @@ type PayDeduction struct {
 
 func (x *PayDeduction) Reset() {
 	*x = PayDeduction{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +3074,7 @@ func (x *PayDeduction) String() string {
 func (*PayDeduction) ProtoMessage() {}
 
 func (x *PayDeduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +3087,7 @@ func (x *PayDeduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDeduction.ProtoReflect.Descriptor instead.
 func (*PayDeduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PayDeduction) GetRelayId() uint32 {
@@ -2896,7 +3166,7 @@ type ReportDeliveryQuality struct {
 
 func (x *ReportDeliveryQuality) Reset() {
 	*x = ReportDeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3178,7 @@ func (x *ReportDeliveryQuality) String() string {
 func (*ReportDeliveryQuality) ProtoMessage() {}
 
 func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3191,7 @@ func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDeliveryQuality.ProtoReflect.Descriptor instead.
 func (*ReportDeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportDeliveryQuality) GetEpoch() uint64 {
@@ -2952,7 +3222,7 @@ type DeliveryQuality struct {
 
 func (x *DeliveryQuality) Reset() {
 	*x = DeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3234,7 @@ func (x *DeliveryQuality) String() string {
 func (*DeliveryQuality) ProtoMessage() {}
 
 func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3247,7 @@ func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryQuality.ProtoReflect.Descriptor instead.
 func (*DeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeliveryQuality) GetRelayId() uint32 {
@@ -3021,7 +3291,7 @@ type CourtEvent struct {
 
 func (x *CourtEvent) Reset() {
 	*x = CourtEvent{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3303,7 @@ func (x *CourtEvent) String() string {
 func (*CourtEvent) ProtoMessage() {}
 
 func (x *CourtEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3316,7 @@ func (x *CourtEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtEvent.ProtoReflect.Descriptor instead.
 func (*CourtEvent) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CourtEvent) GetDeductions() []*PayDeduction {
@@ -3086,7 +3356,7 @@ type RelayPenalties struct {
 
 func (x *RelayPenalties) Reset() {
 	*x = RelayPenalties{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3368,7 @@ func (x *RelayPenalties) String() string {
 func (*RelayPenalties) ProtoMessage() {}
 
 func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3381,7 @@ func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayPenalties.ProtoReflect.Descriptor instead.
 func (*RelayPenalties) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RelayPenalties) GetDeductions() []*PayDeduction {
@@ -3162,7 +3432,7 @@ type RelayCourtState struct {
 
 func (x *RelayCourtState) Reset() {
 	*x = RelayCourtState{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3444,7 @@ func (x *RelayCourtState) String() string {
 func (*RelayCourtState) ProtoMessage() {}
 
 func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3457,7 @@ func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
 func (*RelayCourtState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayCourtState) GetUnservedEpochCount() uint64 {
@@ -3274,7 +3544,7 @@ type EpochPay struct {
 
 func (x *EpochPay) Reset() {
 	*x = EpochPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[29]
+	mi := &file_streamjury_v1_court_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3556,7 @@ func (x *EpochPay) String() string {
 func (*EpochPay) ProtoMessage() {}
 
 func (x *EpochPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[29]
+	mi := &file_streamjury_v1_court_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3569,7 @@ func (x *EpochPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPay.ProtoReflect.Descriptor instead.
 func (*EpochPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EpochPay) GetEpoch() uint64 {
@@ -3379,7 +3649,7 @@ type SponsorPay struct {
 
 func (x *SponsorPay) Reset() {
 	*x = SponsorPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[30]
+	mi := &file_streamjury_v1_court_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3661,7 @@ func (x *SponsorPay) String() string {
 func (*SponsorPay) ProtoMessage() {}
 
 func (x *SponsorPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[30]
+	mi := &file_streamjury_v1_court_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3674,7 @@ func (x *SponsorPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorPay.ProtoReflect.Descriptor instead.
 func (*SponsorPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SponsorPay) GetSponsorId() uint32 {
@@ -3502,7 +3772,7 @@ type PaySubtotal struct {
 
 func (x *PaySubtotal) Reset() {
 	*x = PaySubtotal{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[31]
+	mi := &file_streamjury_v1_court_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3784,7 @@ func (x *PaySubtotal) String() string {
 func (*PaySubtotal) ProtoMessage() {}
 
 func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[31]
+	mi := &file_streamjury_v1_court_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3797,7 @@ func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaySubtotal.ProtoReflect.Descriptor instead.
 func (*PaySubtotal) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PaySubtotal) GetEpoch() uint64 {
@@ -3569,14 +3839,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
-	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xe7\x01\n" +
+	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xbe\x01\n" +
 	"\x0eSentinelRecord\x12\x1d\n" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
 	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12&\n" +
-	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\x12'\n" +
-	"\x0ffunded_messages\x18F \x01(\rR\x0efundedMessages\"\x80\x04\n" +
+	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\"\x80\x04\n" +
 	"\rSampleSummary\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12!\n" +
@@ -3616,7 +3885,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\x12#\n" +
 	"\rcontrol_count\x18\a \x01(\rR\fcontrolCount\x12:\n" +
 	"\x19unreachable_control_count\x18\b \x01(\rR\x17unreachableControlCount\x12+\n" +
-	"\x11announces_restart\x18F \x01(\bR\x10announcesRestart\"\x94\x06\n" +
+	"\x11announces_restart\x18F \x01(\bR\x10announcesRestart\"\xc1\x06\n" +
 	"\x05Panel\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.streamjury.v1.PanelKindR\x04kind\x12!\n" +
 	"\fbeacon_round\x18\x02 \x01(\x04R\vbeaconRound\x12\x1e\n" +
@@ -3638,7 +3907,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\bdowntime\x18\x0f \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\x12/\n" +
 	"\x13reserved_billionths\x18\x10 \x01(\x04R\x12reservedBillionths\x12$\n" +
 	"\x0ecounts_from_ms\x18F \x01(\x03R\fcountsFromMs\x12&\n" +
-	"\x0frestarted_at_ms\x18G \x01(\x03R\rrestartedAtMs\"\xc9\x01\n" +
+	"\x0frestarted_at_ms\x18G \x01(\x03R\rrestartedAtMs\x12+\n" +
+	"\x11reserved_messages\x18Z \x01(\x04R\x10reservedMessages\"\xc9\x01\n" +
 	"\x04Vote\x12\x19\n" +
 	"\bjuror_id\x18\x01 \x01(\rR\ajurorId\x12\x1d\n" +
 	"\n" +
@@ -3660,7 +3930,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xc9\f\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xa0\f\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3699,8 +3969,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x12suspected_since_ms\x18\x1e \x01(\x03R\x10suspectedSinceMs\x122\n" +
 	"\x15follows_missing_route\x18\x1f \x01(\bR\x13followsMissingRoute\x12L\n" +
 	"\x14contingent_seat_fees\x18( \x03(\v2\x1a.streamjury.v1.OwedSeatFeeR\x12contingentSeatFees\x12%\n" +
-	"\x0ffollow_up_at_ms\x18F \x01(\x03R\ffollowUpAtMs\x12'\n" +
-	"\x0ffunded_messages\x18G \x01(\x04R\x0efundedMessages\"@\n" +
+	"\x0ffollow_up_at_ms\x18F \x01(\x03R\ffollowUpAtMs\"@\n" +
 	"\vOwedSeatFee\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x86\x01\n" +
@@ -3730,13 +3999,36 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x12last_penalty_at_ms\x18\x03 \x01(\x03R\x0flastPenaltyAtMs\x12\"\n" +
 	"\rcase_times_ms\x18\x04 \x03(\x03R\vcaseTimesMs\x12.\n" +
 	"\x13suspension_times_ms\x18\x05 \x03(\x03R\x11suspensionTimesMs\x129\n" +
-	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\xf0\x01\n" +
+	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\x9e\x02\n" +
 	"\vPanelBudget\x12)\n" +
 	"\x10spent_billionths\x18\x01 \x01(\x04R\x0fspentBillionths\x12.\n" +
 	"\x13next_unbacked_round\x18\x02 \x01(\x04R\x11nextUnbackedRound\x12'\n" +
 	"\x0funused_messages\x18\x03 \x01(\x04R\x0eunusedMessages\x120\n" +
 	"\x14min_spent_billionths\x18\x04 \x03(\x04R\x12minSpentBillionths\x12+\n" +
-	"\x11recent_deliveries\x18\x05 \x03(\x04R\x10recentDeliveries\"^\n" +
+	"\x11recent_deliveries\x18\x05 \x03(\x04R\x10recentDeliveries\x12,\n" +
+	"\x04pool\x18Z \x01(\v2\x18.streamjury.v1.AuditPoolR\x04pool\"\x91\x02\n" +
+	"\tAuditPool\x12\x1a\n" +
+	"\bcapacity\x18\x01 \x01(\x03R\bcapacity\x12\x18\n" +
+	"\adeficit\x18\x02 \x01(\x03R\adeficit\x12\x18\n" +
+	"\acharges\x18\x03 \x03(\x03R\acharges\x12\x1e\n" +
+	"\n" +
+	"capacities\x18\x04 \x03(\x03R\n" +
+	"capacities\x128\n" +
+	"\x18unconfirmed_basis_points\x18\x05 \x03(\rR\x16unconfirmedBasisPoints\x12>\n" +
+	"\bsponsors\x18\x06 \x03(\v2\".streamjury.v1.SponsorAuditAccountR\bsponsors\x12\x1a\n" +
+	"\breserved\x18\a \x01(\x03R\breserved\"~\n" +
+	"\x13SponsorAuditAccount\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x18\n" +
+	"\adeficit\x18\x02 \x01(\x03R\adeficit\x12.\n" +
+	"\x13watched_until_round\x18\x03 \x01(\x04R\x11watchedUntilRound\"Y\n" +
+	"\x11ChargeAuditBudget\x12#\n" +
+	"\rmessage_count\x18\x01 \x01(\x04R\fmessageCount\x12\x1f\n" +
+	"\vis_sentinel\x18\x02 \x01(\bR\n" +
+	"isSentinel\"F\n" +
+	"\x0eAuditAllowance\x12\x1a\n" +
+	"\bcapacity\x18\x01 \x01(\x03R\bcapacity\x12\x18\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance\"^\n" +
 	"\rAuditSpending\x12&\n" +
 	"\x0finterval_end_ms\x18\x01 \x01(\x03R\rintervalEndMs\x12%\n" +
 	"\x0emessage_counts\x18\x02 \x03(\x04R\rmessageCounts\"\x8a\x01\n" +
@@ -3902,7 +4194,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -3929,21 +4221,25 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*CourtSnapshot)(nil),         // 22: streamjury.v1.CourtSnapshot
 	(*CourtRecord)(nil),           // 23: streamjury.v1.CourtRecord
 	(*PanelBudget)(nil),           // 24: streamjury.v1.PanelBudget
-	(*AuditSpending)(nil),         // 25: streamjury.v1.AuditSpending
-	(*Membership)(nil),            // 26: streamjury.v1.Membership
-	(*WithholdPay)(nil),           // 27: streamjury.v1.WithholdPay
-	(*WithholdingClaim)(nil),      // 28: streamjury.v1.WithholdingClaim
-	(*OutagePart)(nil),            // 29: streamjury.v1.OutagePart
-	(*EpochOutage)(nil),           // 30: streamjury.v1.EpochOutage
-	(*PayDeduction)(nil),          // 31: streamjury.v1.PayDeduction
-	(*ReportDeliveryQuality)(nil), // 32: streamjury.v1.ReportDeliveryQuality
-	(*DeliveryQuality)(nil),       // 33: streamjury.v1.DeliveryQuality
-	(*CourtEvent)(nil),            // 34: streamjury.v1.CourtEvent
-	(*RelayPenalties)(nil),        // 35: streamjury.v1.RelayPenalties
-	(*RelayCourtState)(nil),       // 36: streamjury.v1.RelayCourtState
-	(*EpochPay)(nil),              // 37: streamjury.v1.EpochPay
-	(*SponsorPay)(nil),            // 38: streamjury.v1.SponsorPay
-	(*PaySubtotal)(nil),           // 39: streamjury.v1.PaySubtotal
+	(*AuditPool)(nil),             // 25: streamjury.v1.AuditPool
+	(*SponsorAuditAccount)(nil),   // 26: streamjury.v1.SponsorAuditAccount
+	(*ChargeAuditBudget)(nil),     // 27: streamjury.v1.ChargeAuditBudget
+	(*AuditAllowance)(nil),        // 28: streamjury.v1.AuditAllowance
+	(*AuditSpending)(nil),         // 29: streamjury.v1.AuditSpending
+	(*Membership)(nil),            // 30: streamjury.v1.Membership
+	(*WithholdPay)(nil),           // 31: streamjury.v1.WithholdPay
+	(*WithholdingClaim)(nil),      // 32: streamjury.v1.WithholdingClaim
+	(*OutagePart)(nil),            // 33: streamjury.v1.OutagePart
+	(*EpochOutage)(nil),           // 34: streamjury.v1.EpochOutage
+	(*PayDeduction)(nil),          // 35: streamjury.v1.PayDeduction
+	(*ReportDeliveryQuality)(nil), // 36: streamjury.v1.ReportDeliveryQuality
+	(*DeliveryQuality)(nil),       // 37: streamjury.v1.DeliveryQuality
+	(*CourtEvent)(nil),            // 38: streamjury.v1.CourtEvent
+	(*RelayPenalties)(nil),        // 39: streamjury.v1.RelayPenalties
+	(*RelayCourtState)(nil),       // 40: streamjury.v1.RelayCourtState
+	(*EpochPay)(nil),              // 41: streamjury.v1.EpochPay
+	(*SponsorPay)(nil),            // 42: streamjury.v1.SponsorPay
+	(*PaySubtotal)(nil),           // 43: streamjury.v1.PaySubtotal
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
@@ -3976,36 +4272,38 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	12, // 27: streamjury.v1.Case.sampling_hint:type_name -> streamjury.v1.SamplingHint
 	20, // 28: streamjury.v1.Case.contingent_seat_fees:type_name -> streamjury.v1.OwedSeatFee
 	19, // 29: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
-	26, // 30: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
+	30, // 30: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
 	23, // 31: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
-	25, // 32: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
+	29, // 32: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
 	24, // 33: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
 	20, // 34: streamjury.v1.CourtSnapshot.owed_seat_fees:type_name -> streamjury.v1.OwedSeatFee
 	13, // 35: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
-	7,  // 36: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
-	28, // 37: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
-	29, // 38: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
-	29, // 39: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
-	7,  // 40: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
-	28, // 41: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
-	33, // 42: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
-	31, // 43: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
-	32, // 44: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	31, // 45: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
-	37, // 46: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
-	13, // 47: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
-	13, // 48: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
-	38, // 49: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	31, // 50: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
-	28, // 51: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	28, // 52: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	39, // 53: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	30, // 54: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	25, // 36: streamjury.v1.PanelBudget.pool:type_name -> streamjury.v1.AuditPool
+	26, // 37: streamjury.v1.AuditPool.sponsors:type_name -> streamjury.v1.SponsorAuditAccount
+	7,  // 38: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
+	32, // 39: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
+	33, // 40: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
+	33, // 41: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
+	7,  // 42: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	32, // 43: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	37, // 44: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	35, // 45: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	36, // 46: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	35, // 47: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	41, // 48: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
+	13, // 49: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
+	13, // 50: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
+	42, // 51: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	35, // 52: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
+	32, // 53: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	32, // 54: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	43, // 55: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	34, // 56: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -4019,7 +4317,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1973,6 +1973,50 @@ func (x *Quota) GetOfflineCount() uint32 {
 	return 0
 }
 
+type GetAuditAllowanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId     uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuditAllowanceRequest) Reset() {
+	*x = GetAuditAllowanceRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuditAllowanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuditAllowanceRequest) ProtoMessage() {}
+
+func (x *GetAuditAllowanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuditAllowanceRequest.ProtoReflect.Descriptor instead.
+func (*GetAuditAllowanceRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetAuditAllowanceRequest) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
 type GetCaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1982,7 +2026,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2038,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2051,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetCaseRequest) GetId() uint64 {
@@ -2033,7 +2077,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2089,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2102,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -2108,7 +2152,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2164,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2177,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -2169,7 +2213,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2225,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2238,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -2223,7 +2267,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2279,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2292,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SearchResponse) GetRelays() []*Relay {
@@ -2288,7 +2332,7 @@ type GetMembershipRequest struct {
 
 func (x *GetMembershipRequest) Reset() {
 	*x = GetMembershipRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2344,7 @@ func (x *GetMembershipRequest) String() string {
 func (*GetMembershipRequest) ProtoMessage() {}
 
 func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2357,7 @@ func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
 func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetMembershipRequest) GetEpoch() uint64 {
@@ -2334,7 +2378,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2390,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2403,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetSettlementRequest) GetEpoch() uint64 {
@@ -2387,7 +2431,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2443,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2456,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EpochRange) GetFirstEpoch() uint64 {
@@ -2439,7 +2483,7 @@ type ListEpochSummariesRequest struct {
 
 func (x *ListEpochSummariesRequest) Reset() {
 	*x = ListEpochSummariesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2495,7 @@ func (x *ListEpochSummariesRequest) String() string {
 func (*ListEpochSummariesRequest) ProtoMessage() {}
 
 func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2508,7 @@ func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEpochSummariesRequest) GetPage() *Page {
@@ -2508,7 +2552,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2564,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2577,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -2645,7 +2689,7 @@ type ListEpochSummariesResponse struct {
 
 func (x *ListEpochSummariesResponse) Reset() {
 	*x = ListEpochSummariesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2701,7 @@ func (x *ListEpochSummariesResponse) String() string {
 func (*ListEpochSummariesResponse) ProtoMessage() {}
 
 func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2714,7 @@ func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEpochSummariesResponse) GetSummaries() []*EpochSummary {
@@ -2701,7 +2745,7 @@ type ListEarningsRequest struct {
 
 func (x *ListEarningsRequest) Reset() {
 	*x = ListEarningsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2757,7 @@ func (x *ListEarningsRequest) String() string {
 func (*ListEarningsRequest) ProtoMessage() {}
 
 func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2770,7 @@ func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsRequest.ProtoReflect.Descriptor instead.
 func (*ListEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEarningsRequest) GetPage() *Page {
@@ -2801,7 +2845,7 @@ type Earning struct {
 
 func (x *Earning) Reset() {
 	*x = Earning{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2857,7 @@ func (x *Earning) String() string {
 func (*Earning) ProtoMessage() {}
 
 func (x *Earning) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2870,7 @@ func (x *Earning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earning.ProtoReflect.Descriptor instead.
 func (*Earning) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Earning) GetEpoch() uint64 {
@@ -2966,7 +3010,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3022,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3035,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -3021,7 +3065,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3077,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3090,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -3089,7 +3133,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3145,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3158,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -3149,7 +3193,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3205,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3218,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -3208,7 +3252,7 @@ type StatementColumns struct {
 
 func (x *StatementColumns) Reset() {
 	*x = StatementColumns{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3264,7 @@ func (x *StatementColumns) String() string {
 func (*StatementColumns) ProtoMessage() {}
 
 func (x *StatementColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3277,7 @@ func (x *StatementColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
 func (*StatementColumns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatementColumns) GetEpochs() []uint64 {
@@ -3303,7 +3347,7 @@ type GetAccountStatementRequest struct {
 
 func (x *GetAccountStatementRequest) Reset() {
 	*x = GetAccountStatementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3359,7 @@ func (x *GetAccountStatementRequest) String() string {
 func (*GetAccountStatementRequest) ProtoMessage() {}
 
 func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3372,7 @@ func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetAccountStatementRequest) GetKey() []byte {
@@ -3359,7 +3403,7 @@ type ListMovementsRequest struct {
 
 func (x *ListMovementsRequest) Reset() {
 	*x = ListMovementsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3415,7 @@ func (x *ListMovementsRequest) String() string {
 func (*ListMovementsRequest) ProtoMessage() {}
 
 func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3428,7 @@ func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
 func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListMovementsRequest) GetPage() *Page {
@@ -3426,7 +3470,7 @@ type ListMovementsResponse struct {
 
 func (x *ListMovementsResponse) Reset() {
 	*x = ListMovementsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3482,7 @@ func (x *ListMovementsResponse) String() string {
 func (*ListMovementsResponse) ProtoMessage() {}
 
 func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3495,7 @@ func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
 func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
@@ -3483,7 +3527,7 @@ type ListRelayQualityRequest struct {
 
 func (x *ListRelayQualityRequest) Reset() {
 	*x = ListRelayQualityRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3539,7 @@ func (x *ListRelayQualityRequest) String() string {
 func (*ListRelayQualityRequest) ProtoMessage() {}
 
 func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3552,7 @@ func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListRelayQualityRequest) GetPage() *Page {
@@ -3549,7 +3593,7 @@ type ListRelayQualityResponse struct {
 
 func (x *ListRelayQualityResponse) Reset() {
 	*x = ListRelayQualityResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3605,7 @@ func (x *ListRelayQualityResponse) String() string {
 func (*ListRelayQualityResponse) ProtoMessage() {}
 
 func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3618,7 @@ func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
@@ -3599,7 +3643,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3655,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3668,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 type GetInclusionProofRequest struct {
@@ -3636,7 +3680,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3692,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3705,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -3679,7 +3723,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3735,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3748,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 type ExportRequest struct {
@@ -3721,7 +3765,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3777,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3790,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportRequest) GetFirstRecordIndex() uint64 {
@@ -3780,7 +3824,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3836,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3849,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -3834,7 +3878,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3890,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3903,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -3955,7 +3999,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4011,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4024,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -4031,7 +4075,7 @@ type InterruptedUpdate struct {
 
 func (x *InterruptedUpdate) Reset() {
 	*x = InterruptedUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4087,7 @@ func (x *InterruptedUpdate) String() string {
 func (*InterruptedUpdate) ProtoMessage() {}
 
 func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4100,7 @@ func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterruptedUpdate.ProtoReflect.Descriptor instead.
 func (*InterruptedUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *InterruptedUpdate) GetVersion() uint64 {
@@ -4119,7 +4163,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4175,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4188,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -4255,7 +4299,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4311,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4324,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -4309,7 +4353,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4365,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4378,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -4363,7 +4407,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4419,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4432,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -4415,7 +4459,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4471,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4484,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{63}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
@@ -4462,7 +4506,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4518,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4531,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{64}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4648,7 +4692,10 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x05Quota\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12#\n" +
-	"\roffline_count\x18\x03 \x01(\rR\fofflineCount\" \n" +
+	"\roffline_count\x18\x03 \x01(\rR\fofflineCount\"9\n" +
+	"\x18GetAuditAllowanceRequest\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\" \n" +
 	"\x0eGetCaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd7\x01\n" +
 	"\x10ListCasesRequest\x12'\n" +
@@ -4865,7 +4912,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\xd4\x19\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\xb1\x1a\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4891,7 +4938,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\vListStreams\x12!.streamjury.v1.ListStreamsRequest\x1a\".streamjury.v1.ListStreamsResponse\x12R\n" +
 	"\x0eGetAuditTarget\x12$.streamjury.v1.GetAuditTargetRequest\x1a\x1a.streamjury.v1.AuditTarget\x12Q\n" +
 	"\n" +
-	"ListQuotas\x12 .streamjury.v1.ListQuotasRequest\x1a!.streamjury.v1.ListQuotasResponse\x12=\n" +
+	"ListQuotas\x12 .streamjury.v1.ListQuotasRequest\x1a!.streamjury.v1.ListQuotasResponse\x12[\n" +
+	"\x11GetAuditAllowance\x12'.streamjury.v1.GetAuditAllowanceRequest\x1a\x1d.streamjury.v1.AuditAllowance\x12=\n" +
 	"\aGetCase\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x13.streamjury.v1.Case\x12E\n" +
 	"\vGetCaseLoss\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x17.streamjury.v1.CaseLoss\x12N\n" +
 	"\tListCases\x12\x1f.streamjury.v1.ListCasesRequest\x1a .streamjury.v1.ListCasesResponse\x12E\n" +
@@ -4928,7 +4976,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4960,156 +5008,158 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*ListQuotasRequest)(nil),          // 27: streamjury.v1.ListQuotasRequest
 	(*ListQuotasResponse)(nil),         // 28: streamjury.v1.ListQuotasResponse
 	(*Quota)(nil),                      // 29: streamjury.v1.Quota
-	(*GetCaseRequest)(nil),             // 30: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 31: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 32: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 33: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 34: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 35: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 36: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 37: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 38: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 39: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 40: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 41: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 42: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 43: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 44: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 45: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 46: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 47: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 48: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 49: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 50: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 51: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 52: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 53: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 54: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 55: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 56: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 57: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 58: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 59: streamjury.v1.WatchRequest
-	(*InterruptedUpdate)(nil),          // 60: streamjury.v1.InterruptedUpdate
-	(*WatchUpdate)(nil),                // 61: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 62: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 63: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 64: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 65: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 66: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 67: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 68: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 69: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 70: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 71: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 72: streamjury.v1.LedgerMember
-	(*Attestation)(nil),                // 73: streamjury.v1.Attestation
-	(*Equivocation)(nil),               // 74: streamjury.v1.Equivocation
-	(*Parameters)(nil),                 // 75: streamjury.v1.Parameters
-	(*ChangeLedgerMembers)(nil),        // 76: streamjury.v1.ChangeLedgerMembers
-	(*Sponsor)(nil),                    // 77: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 78: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 79: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 80: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 81: streamjury.v1.Stream
-	(Verdict)(0),                       // 82: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 83: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 84: streamjury.v1.Case
-	(*Payment)(nil),                    // 85: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 86: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 87: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 88: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 89: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 90: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 91: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 92: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 93: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 94: streamjury.v1.GetRunLogsRequest
-	(*GetProofRequest)(nil),            // 95: streamjury.v1.GetProofRequest
-	(*GetStateAttestationRequest)(nil), // 96: streamjury.v1.GetStateAttestationRequest
-	(*Genesis)(nil),                    // 97: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 98: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 99: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 100: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 101: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 102: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 103: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 104: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 105: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 106: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 107: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 108: streamjury.v1.InclusionProof
-	(*Proof)(nil),                      // 109: streamjury.v1.Proof
+	(*GetAuditAllowanceRequest)(nil),   // 30: streamjury.v1.GetAuditAllowanceRequest
+	(*GetCaseRequest)(nil),             // 31: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 32: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 33: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 34: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 35: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 36: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 37: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 38: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 39: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 40: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 41: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 42: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 43: streamjury.v1.Earning
+	(*ListEarningsResponse)(nil),       // 44: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 45: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 46: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 47: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 48: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 49: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 50: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 51: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 52: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 53: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 54: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 55: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 56: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 57: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 58: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 59: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 60: streamjury.v1.WatchRequest
+	(*InterruptedUpdate)(nil),          // 61: streamjury.v1.InterruptedUpdate
+	(*WatchUpdate)(nil),                // 62: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 63: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 64: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 65: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 66: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 67: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 68: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 69: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 70: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 71: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 72: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 73: streamjury.v1.LedgerMember
+	(*Attestation)(nil),                // 74: streamjury.v1.Attestation
+	(*Equivocation)(nil),               // 75: streamjury.v1.Equivocation
+	(*Parameters)(nil),                 // 76: streamjury.v1.Parameters
+	(*ChangeLedgerMembers)(nil),        // 77: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 78: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 79: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 80: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 81: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 82: streamjury.v1.Stream
+	(Verdict)(0),                       // 83: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 84: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 85: streamjury.v1.Case
+	(*Payment)(nil),                    // 86: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 87: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 88: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 89: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 90: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 91: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 92: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 93: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 94: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 95: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 96: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 97: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 98: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 99: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 100: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 101: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 102: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 103: streamjury.v1.AuditTarget
+	(*AuditAllowance)(nil),             // 104: streamjury.v1.AuditAllowance
+	(*CaseLoss)(nil),                   // 105: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 106: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 107: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 108: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 109: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 110: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 111: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	67,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	68,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	68,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	69,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	70,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	71,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	72,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	69,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	70,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	71,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	72,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	73,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
 	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	73,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
-	74,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
-	69,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	75,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	72,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	70,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	76,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	68,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	74,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
+	75,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
+	70,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	76,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	73,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	71,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	77,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	69,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
 	17,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	77,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	78,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
 	17,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	78,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	79,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,   // 20: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	79,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	80,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
 	17,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	80,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	81,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,   // 24: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	81,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	82,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
 	29,  // 26: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
 	17,  // 27: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	82,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	83,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	84,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	79,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	81,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	77,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	84,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	83,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	84,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	85,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	80,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	82,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	78,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	85,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
 	17,  // 35: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	37,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	69,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	39,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	38,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	70,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	40,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
 	17,  // 39: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	37,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	85,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	86,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	82,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	42,  // 44: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	38,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	86,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	87,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	83,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	43,  // 44: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
 	17,  // 45: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	37,  // 46: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	87,  // 47: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	45,  // 48: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	88,  // 49: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	38,  // 46: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	88,  // 47: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	46,  // 48: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	89,  // 49: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
 	17,  // 50: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	88,  // 51: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	89,  // 52: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	89,  // 51: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	90,  // 52: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
 	17,  // 53: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	37,  // 54: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	90,  // 55: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	91,  // 56: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	73,  // 57: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	58,  // 58: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	60,  // 59: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	69,  // 60: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	72,  // 61: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	79,  // 62: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	77,  // 63: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	92,  // 64: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	84,  // 65: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	62,  // 66: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	93,  // 67: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	38,  // 54: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	91,  // 55: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	92,  // 56: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	74,  // 57: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	59,  // 58: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	61,  // 59: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	70,  // 60: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	73,  // 61: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	80,  // 62: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	78,  // 63: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	93,  // 64: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	85,  // 65: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	63,  // 66: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	94,  // 67: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
 	2,   // 68: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
 	5,   // 69: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
 	8,   // 70: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
@@ -5124,74 +5174,76 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	21,  // 79: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
 	23,  // 80: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
 	23,  // 81: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	94,  // 82: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	95,  // 82: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
 	24,  // 83: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
 	26,  // 84: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
 	27,  // 85: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
-	30,  // 86: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	30,  // 87: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	31,  // 88: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	33,  // 89: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	35,  // 90: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	36,  // 91: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	38,  // 92: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	41,  // 93: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	44,  // 94: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	44,  // 95: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	48,  // 96: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	49,  // 97: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	51,  // 98: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	53,  // 99: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	54,  // 100: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	95,  // 101: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	96,  // 102: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	55,  // 103: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	56,  // 104: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	59,  // 105: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	63,  // 106: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	65,  // 107: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 108: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 109: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	97,  // 110: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 111: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	98,  // 112: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 113: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	99,  // 114: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	77,  // 115: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	100, // 116: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 117: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	79,  // 118: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 119: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	81,  // 120: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	92,  // 121: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	101, // 122: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 123: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	102, // 124: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	28,  // 125: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
-	84,  // 126: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	103, // 127: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	32,  // 128: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	34,  // 129: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	104, // 130: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	105, // 131: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	40,  // 132: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	43,  // 133: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	46,  // 134: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	47,  // 135: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	106, // 136: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	50,  // 137: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	52,  // 138: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	107, // 139: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	108, // 140: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	109, // 141: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	73,  // 142: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	57,  // 143: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	57,  // 144: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	61,  // 145: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	64,  // 146: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	66,  // 147: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	108, // [108:148] is the sub-list for method output_type
-	68,  // [68:108] is the sub-list for method input_type
+	30,  // 86: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
+	31,  // 87: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	31,  // 88: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	32,  // 89: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	34,  // 90: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	36,  // 91: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	37,  // 92: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	39,  // 93: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	42,  // 94: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	45,  // 95: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	45,  // 96: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	49,  // 97: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	50,  // 98: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	52,  // 99: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	54,  // 100: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	55,  // 101: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	96,  // 102: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	97,  // 103: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	56,  // 104: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	57,  // 105: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	60,  // 106: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	64,  // 107: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	66,  // 108: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 109: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 110: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	98,  // 111: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 112: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	99,  // 113: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 114: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	100, // 115: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	78,  // 116: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	101, // 117: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 118: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	80,  // 119: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 120: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	82,  // 121: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	93,  // 122: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	102, // 123: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 124: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	103, // 125: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	28,  // 126: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
+	104, // 127: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
+	85,  // 128: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	105, // 129: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	33,  // 130: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	35,  // 131: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	106, // 132: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	107, // 133: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	41,  // 134: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	44,  // 135: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	47,  // 136: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	48,  // 137: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	108, // 138: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	51,  // 139: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	53,  // 140: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	109, // 141: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	110, // 142: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	111, // 143: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	74,  // 144: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	58,  // 145: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	58,  // 146: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	62,  // 147: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	65,  // 148: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	67,  // 149: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	109, // [109:150] is the sub-list for method output_type
+	68,  // [68:109] is the sub-list for method input_type
 	68,  // [68:68] is the sub-list for extension type_name
 	68,  // [68:68] is the sub-list for extension extendee
 	0,   // [0:68] is the sub-list for field type_name
@@ -5220,7 +5272,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[56].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[57].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -5231,7 +5283,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

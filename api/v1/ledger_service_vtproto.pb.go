@@ -716,6 +716,23 @@ func (m *Quota) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *GetAuditAllowanceRequest) CloneVT() *GetAuditAllowanceRequest {
+	if m == nil {
+		return (*GetAuditAllowanceRequest)(nil)
+	}
+	r := new(GetAuditAllowanceRequest)
+	r.SponsorId = m.SponsorId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GetAuditAllowanceRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *GetCaseRequest) CloneVT() *GetCaseRequest {
 	if m == nil {
 		return (*GetCaseRequest)(nil)
@@ -2639,6 +2656,25 @@ func (this *Quota) EqualVT(that *Quota) bool {
 
 func (this *Quota) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Quota)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *GetAuditAllowanceRequest) EqualVT(that *GetAuditAllowanceRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SponsorId != that.SponsorId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *GetAuditAllowanceRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*GetAuditAllowanceRequest)
 	if !ok {
 		return false
 	}
@@ -5692,6 +5728,44 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.RelayId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *GetAuditAllowanceRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *GetAuditAllowanceRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GetAuditAllowanceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SponsorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SponsorId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -8831,6 +8905,19 @@ func (m *Quota) SizeVT() (n int) {
 	}
 	if m.OfflineCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfflineCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *GetAuditAllowanceRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SponsorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SponsorId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13466,6 +13553,76 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OfflineCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *GetAuditAllowanceRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: GetAuditAllowanceRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: GetAuditAllowanceRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SponsorId", wireType)
+			}
+			m.SponsorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SponsorId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1799,9 +1799,11 @@ func (x *KeyChange) GetRound() uint64 {
 
 // AuditTarget is what an auditor needs to sample one relay in proportion to its deliveries.
 type AuditTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Relay         *RelayEndpoint         `protobuf:"bytes,1,opt,name=relay,proto3" json:"relay,omitempty"`
-	Streams       []*AuditStream         `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Relay   *RelayEndpoint         `protobuf:"bytes,1,opt,name=relay,proto3" json:"relay,omitempty"`
+	Streams []*AuditStream         `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	// True while the relay is absent in a shared outage. It is unpaid and its downtime is excused, so a sample proves nothing.
+	IsExcused     bool `protobuf:"varint,90,opt,name=is_excused,json=isExcused,proto3" json:"is_excused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,6 +1850,13 @@ func (x *AuditTarget) GetStreams() []*AuditStream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *AuditTarget) GetIsExcused() bool {
+	if x != nil {
+		return x.IsExcused
+	}
+	return false
 }
 
 // AuditStream is one stream of an AuditTarget. The relay owes messages_per_epoch * subscriber_count deliveries.
@@ -2009,7 +2018,7 @@ type NetworkStatus struct {
 	Burned uint64 `protobuf:"varint,14,opt,name=burned,proto3" json:"burned,omitempty"`
 	// Slashed stake, forfeited bonds and forfeited flag deposits that the court has not paid out as rewards or seat fees.
 	Treasury uint64 `protobuf:"varint,15,opt,name=treasury,proto3" json:"treasury,omitempty"`
-	// Audit messages that flags and panels have taken from their budget, and its capacity.
+	// The spent part of the audit budget, in messages, and its capacity. Before rules 4 only flags and panels use it.
 	AuditBudgetCommitted uint64 `protobuf:"varint,16,opt,name=audit_budget_committed,json=auditBudgetCommitted,proto3" json:"audit_budget_committed,omitempty"`
 	AuditBudgetLimit     uint64 `protobuf:"varint,17,opt,name=audit_budget_limit,json=auditBudgetLimit,proto3" json:"audit_budget_limit,omitempty"`
 	// The rules in force. It is 0 in a Settlement of rules 1, and from a node that knows only those.
@@ -2019,9 +2028,10 @@ type NetworkStatus struct {
 	// Recent outages of the ledger, and shared ones of relays, for which publishers should send a ReportService, oldest first.
 	UnobservedPeriods []*Period `protobuf:"bytes,20,rep,name=unobserved_periods,json=unobservedPeriods,proto3" json:"unobserved_periods,omitempty"`
 	AdminKey          []byte    `protobuf:"bytes,21,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
-	// The total of the refills that the panels' full budget could not hold. Sentinels may spend its increase.
+	// Rules 2 and 3. The total of the refills that the panels' full budget could not hold. Sentinels may spend its increase.
 	UnusedPanelMessages uint64 `protobuf:"varint,22,opt,name=unused_panel_messages,json=unusedPanelMessages,proto3" json:"unused_panel_messages,omitempty"`
-	// The part of deliveries_per_epoch that pays for no audit: it exceeds the cap, or has probably ended.
+	// The part of deliveries_per_epoch that pays for no audit: nobody confirms it. Under rules 2 and 3 it exceeds a cap, or
+	// has probably ended.
 	UnbudgetedDeliveriesPerEpoch uint64 `protobuf:"varint,23,opt,name=unbudgeted_deliveries_per_epoch,json=unbudgetedDeliveriesPerEpoch,proto3" json:"unbudgeted_deliveries_per_epoch,omitempty"`
 	// Rules 3. The number of applied transactions that set a value of a relay, a stream, a sponsor or the admin.
 	ChangeCount   uint64 `protobuf:"varint,24,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
@@ -2790,10 +2800,12 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"closedAtMs\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"w\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x96\x01\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
-	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xd7\x03\n" +
+	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\x12\x1d\n" +
+	"\n" +
+	"is_excused\x18Z \x01(\bR\tisExcused\"\xd7\x03\n" +
 	"\vAuditStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +

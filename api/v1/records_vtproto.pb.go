@@ -536,6 +536,7 @@ func (m *AuditTarget) CloneVT() *AuditTarget {
 	}
 	r := new(AuditTarget)
 	r.Relay = m.Relay.CloneVT()
+	r.IsExcused = m.IsExcused
 	if rhs := m.Streams; rhs != nil {
 		tmpContainer := make([]*AuditStream, len(rhs))
 		for k, v := range rhs {
@@ -1520,6 +1521,9 @@ func (this *AuditTarget) EqualVT(that *AuditTarget) bool {
 				return false
 			}
 		}
+	}
+	if this.IsExcused != that.IsExcused {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3335,6 +3339,18 @@ func (m *AuditTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExcused {
+		i--
+		if m.IsExcused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Streams) > 0 {
 		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Streams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4627,6 +4643,9 @@ func (m *AuditTarget) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsExcused {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9229,6 +9248,26 @@ func (m *AuditTarget) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExcused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExcused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -207,6 +207,7 @@ type TransactionBody struct {
 	//	*TransactionBody_StoreReplacedSecrets
 	//	*TransactionBody_UpdateRuns
 	//	*TransactionBody_RevokeAccounts
+	//	*TransactionBody_ChargeAuditBudget
 	Action        isTransactionBody_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,6 +559,15 @@ func (x *TransactionBody) GetRevokeAccounts() *RevokeAccounts {
 	return nil
 }
 
+func (x *TransactionBody) GetChargeAuditBudget() *ChargeAuditBudget {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ChargeAuditBudget); ok {
+			return x.ChargeAuditBudget
+		}
+	}
+	return nil
+}
+
 type isTransactionBody_Action interface {
 	isTransactionBody_Action()
 }
@@ -690,6 +700,10 @@ type TransactionBody_RevokeAccounts struct {
 	RevokeAccounts *RevokeAccounts `protobuf:"bytes,80,opt,name=revoke_accounts,json=revokeAccounts,proto3,oneof"`
 }
 
+type TransactionBody_ChargeAuditBudget struct {
+	ChargeAuditBudget *ChargeAuditBudget `protobuf:"bytes,90,opt,name=charge_audit_budget,json=chargeAuditBudget,proto3,oneof"`
+}
+
 func (*TransactionBody_Transfer) isTransactionBody_Action() {}
 
 func (*TransactionBody_LaunchNetwork) isTransactionBody_Action() {}
@@ -753,6 +767,8 @@ func (*TransactionBody_StoreReplacedSecrets) isTransactionBody_Action() {}
 func (*TransactionBody_UpdateRuns) isTransactionBody_Action() {}
 
 func (*TransactionBody_RevokeAccounts) isTransactionBody_Action() {}
+
+func (*TransactionBody_ChargeAuditBudget) isTransactionBody_Action() {}
 
 type Transfer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2514,7 +2530,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9d\x13\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf1\x13\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -2556,7 +2572,8 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x16store_replaced_secrets\x183 \x01(\v2#.streamjury.v1.StoreReplacedSecretsH\x00R\x14storeReplacedSecrets\x12<\n" +
 	"\vupdate_runs\x18< \x01(\v2\x19.streamjury.v1.UpdateRunsH\x00R\n" +
 	"updateRuns\x12H\n" +
-	"\x0frevoke_accounts\x18P \x01(\v2\x1d.streamjury.v1.RevokeAccountsH\x00R\x0erevokeAccountsB\b\n" +
+	"\x0frevoke_accounts\x18P \x01(\v2\x1d.streamjury.v1.RevokeAccountsH\x00R\x0erevokeAccounts\x12R\n" +
+	"\x13charge_audit_budget\x18Z \x01(\v2 .streamjury.v1.ChargeAuditBudgetH\x00R\x11chargeAuditBudgetB\b\n" +
 	"\x06actionB\x15\n" +
 	"\x13_known_change_count\"t\n" +
 	"\bTransfer\x12#\n" +
@@ -2758,10 +2775,11 @@ var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(*WithholdPay)(nil),           // 37: streamjury.v1.WithholdPay
 	(*ReportDeliveryQuality)(nil), // 38: streamjury.v1.ReportDeliveryQuality
 	(*UpdateRuns)(nil),            // 39: streamjury.v1.UpdateRuns
-	(*LedgerMember)(nil),          // 40: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),        // 41: streamjury.v1.StreamSettings
-	(*Period)(nil),                // 42: streamjury.v1.Period
-	(*Revocation)(nil),            // 43: streamjury.v1.Revocation
+	(*ChargeAuditBudget)(nil),     // 40: streamjury.v1.ChargeAuditBudget
+	(*LedgerMember)(nil),          // 41: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 42: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 43: streamjury.v1.Period
+	(*Revocation)(nil),            // 44: streamjury.v1.Revocation
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
@@ -2796,20 +2814,21 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	10, // 29: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
 	39, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
 	23, // 31: streamjury.v1.TransactionBody.revoke_accounts:type_name -> streamjury.v1.RevokeAccounts
-	40, // 32: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	12, // 33: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	41, // 34: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	17, // 35: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	19, // 36: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	42, // 37: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	22, // 38: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	43, // 39: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
-	0,  // 40: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	40, // 32: streamjury.v1.TransactionBody.charge_audit_budget:type_name -> streamjury.v1.ChargeAuditBudget
+	41, // 33: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	12, // 34: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	42, // 35: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	17, // 36: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	19, // 37: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	43, // 38: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	22, // 39: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	44, // 40: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
+	0,  // 41: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2854,6 +2873,7 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_StoreReplacedSecrets)(nil),
 		(*TransactionBody_UpdateRuns)(nil),
 		(*TransactionBody_RevokeAccounts)(nil),
+		(*TransactionBody_ChargeAuditBudget)(nil),
 	}
 	file_streamjury_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
 	file_streamjury_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}

@@ -369,6 +369,15 @@ func (m *TransactionBody_RevokeAccounts) CloneVT() isTransactionBody_Action {
 	return r
 }
 
+func (m *TransactionBody_ChargeAuditBudget) CloneVT() isTransactionBody_Action {
+	if m == nil {
+		return (*TransactionBody_ChargeAuditBudget)(nil)
+	}
+	r := new(TransactionBody_ChargeAuditBudget)
+	r.ChargeAuditBudget = m.ChargeAuditBudget.CloneVT()
+	return r
+}
+
 func (m *Transfer) CloneVT() *Transfer {
 	if m == nil {
 		return (*Transfer)(nil)
@@ -1920,6 +1929,31 @@ func (this *TransactionBody_RevokeAccounts) EqualVT(thatIface isTransactionBody_
 		}
 		if q == nil {
 			q = &RevokeAccounts{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *TransactionBody_ChargeAuditBudget) EqualVT(thatIface isTransactionBody_Action) bool {
+	that, ok := thatIface.(*TransactionBody_ChargeAuditBudget)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChargeAuditBudget, that.ChargeAuditBudget; p != q {
+		if p == nil {
+			p = &ChargeAuditBudget{}
+		}
+		if q == nil {
+			q = &ChargeAuditBudget{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3527,6 +3561,27 @@ func (m *TransactionBody_RevokeAccounts) MarshalToSizedBufferVT(dAtA []byte) (in
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *TransactionBody_ChargeAuditBudget) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransactionBody_ChargeAuditBudget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChargeAuditBudget != nil {
+		size, err := m.ChargeAuditBudget.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5563,6 +5618,18 @@ func (m *TransactionBody_RevokeAccounts) SizeVT() (n int) {
 	_ = l
 	if m.RevokeAccounts != nil {
 		l = m.RevokeAccounts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *TransactionBody_ChargeAuditBudget) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChargeAuditBudget != nil {
+		l = m.ChargeAuditBudget.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7732,6 +7799,47 @@ func (m *TransactionBody) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Action = &TransactionBody_RevokeAccounts{RevokeAccounts: v}
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargeAuditBudget", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*TransactionBody_ChargeAuditBudget); ok {
+				if err := oneof.ChargeAuditBudget.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ChargeAuditBudget{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &TransactionBody_ChargeAuditBudget{ChargeAuditBudget: v}
 			}
 			iNdEx = postIndex
 		default:

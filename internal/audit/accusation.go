@@ -38,7 +38,7 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 		audited.restartEvidence(now, found.class)
 	}
 	audited.accusedAt[found.class] = now
-	w.budget.spendMessages(now, exchangeMessages)
+	w.budget.spendMessages(exchangeMessages)
 	return found, true
 }
 

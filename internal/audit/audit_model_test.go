@@ -47,6 +47,12 @@ type auditModel struct {
 	// observeStep, when set, is called after each step.
 	observeStep func()
 
+	// pool stands for the ledger's budget, which poolCapacity earns.
+	pool         rules.AuditAccount[float64]
+	poolCapacity float64
+	// isLedgerDown leaves each SettleBudget unanswered.
+	isLedgerDown bool
+
 	bodies []*apiv1.TransactionBody
 	// target is the ledger's answer from reportedAt on.
 	target     *apiv1.AuditTarget
@@ -126,6 +132,12 @@ func (m *auditModel) stepCore(event Event) {
 				ended.FailedCount = action.Count / 5
 			}
 			m.sendEventAt(answeredAt, ended)
+		case SettleBudget:
+			if m.isLedgerDown {
+				continue
+			}
+			m.pool.ChargeMessages(float64(action.Charge.GetMessageCount()), 0)
+			m.sendEventAt(m.now, BudgetSettled{Request: action, Capacity: m.poolCapacity, Balance: m.pool.GetBalance(m.poolCapacity)})
 		case Submit:
 			m.bodies = append(m.bodies, action.Body)
 		}
@@ -149,12 +161,13 @@ func (m *auditModel) runUntil(end time.Duration, isFinal func(*apiv1.Transaction
 
 // startWatcher gives core a budget for deliveries on each tick, and a report in each of reportTimes.
 func (m *auditModel) startWatcher(core Core, network NetworkUpdated, reportTimes []time.Duration) {
-	m.core, network.Positions = core, []Position{{Relay: scriptedTarget}}
+	m.core, network.Positions, m.poolCapacity = core, []Position{{Relay: scriptedTarget}}, testPoolShare*float64(network.WatchedDeliveries)
 	for index := range m.otherRelayCount {
 		network.Positions = append(network.Positions, Position{Relay: protocol.RelayID(10 + index)})
 	}
 	for at := time.Duration(0); at < testWindow; at += getRefreshInterval(testEpochLength) {
 		m.sendEventAt(at, network)
+		m.scheduleAt(at, func() { m.pool.EndTick(m.poolCapacity) })
 	}
 	for index, at := range reportTimes {
 		report := newTestReport(uint32(scriptedTarget), index)

@@ -41,11 +41,11 @@ type Event interface{ isEvent() }
 // Tick advances time. An early Tick is harmless.
 type Tick struct{}
 
-// NetworkUpdated gives a Peer or Sentinel its budget. It is due at the start and then about every twentieth of an epoch.
+// NetworkUpdated gives a Peer its budget, and makes a Sentinel ask for its own. It is due at the start and then about every twentieth of an epoch.
 type NetworkUpdated struct {
 	Status *apiv1.NetworkStatus
 	// WatchedDeliveries and UnwatchedDeliveries are the reported deliveries per epoch on streams with and without a
-	// sentinel. A Peer counts its own. A Sentinel counts its sponsor's as watched.
+	// sentinel. A Peer counts its own, and a Sentinel needs neither.
 	WatchedDeliveries, UnwatchedDeliveries uint64
 	// UnansweredDeliveries is the part of a Peer's unwatched ones whose sentinels are registered, but do not answer it.
 	UnansweredDeliveries uint64
@@ -135,6 +135,18 @@ type SurveyEnded struct {
 	AttemptCount, FailedCount int
 }
 
+// BudgetSettled answers SettleBudget, with the sentinel's part of its sponsor's allowance.
+type BudgetSettled struct {
+	Request           SettleBudget
+	Capacity, Balance float64
+	HasFailed         bool
+}
+
+// NewBudgetSettled divides allowance among the sponsor's shards.
+func NewBudgetSettled(request SettleBudget, allowance *apiv1.AuditAllowance, shardCount int) BudgetSettled {
+	return BudgetSettled{Request: request, Capacity: float64(allowance.GetCapacity()) / float64(shardCount), Balance: float64(allowance.GetBalance()) / float64(shardCount)}
+}
+
 // Action is an output of a Core. The driver sends the event that answers an action exactly once, after a failure or a
 // timeout too.
 type Action interface{ isAction() }
@@ -182,6 +194,9 @@ type SurveyRelays struct {
 // Only a failure has an answer.
 type ForwardReport struct{ Receipt *apiv1.Receipt }
 
+// SettleBudget submits Charge, unless it is nil, and then reads the sponsor's AuditAllowance.
+type SettleBudget struct{ Charge *apiv1.ChargeAuditBudget }
+
 // Submit signs and submits a transaction, and retries through a ledger outage. No event answers it, and a rejection
 // needs only a log line. Body has only its action set: FlagRelay, CastVote, SentinelRecord, WithholdPay,
 // ReportPublishRates or ReportDeliveryQuality.
@@ -200,6 +215,7 @@ func (SampleProgressed) isEvent() {}
 func (ProbeEnded) isEvent()       {}
 func (HandshakeEnded) isEvent()   {}
 func (SurveyEnded) isEvent()      {}
+func (BudgetSettled) isEvent()    {}
 
 func (FetchTarget) isAction()      {}
 func (FetchTickets) isAction()     {}
@@ -208,4 +224,5 @@ func (SendProbe) isAction()        {}
 func (AttemptHandshake) isAction() {}
 func (SurveyRelays) isAction()     {}
 func (ForwardReport) isAction()    {}
+func (SettleBudget) isAction()     {}
 func (Submit) isAction()           {}

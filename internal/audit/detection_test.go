@@ -197,7 +197,7 @@ func TestAgedSamplesHaveNoFixedAge(t *testing.T) {
 func TestRepeatersLeaveHalfOfTheForwardingBudget(t *testing.T) {
 	const liarCount = 200
 	peer, forwardedCount := NewPeer(newTestConfig()), 0
-	network := NetworkUpdated{WatchedDeliveries: 2 * liarCount * forwardedReportMessages / forwardingShare / rules.WindowEpochs}
+	network := NetworkUpdated{WatchedDeliveries: liarCount * forwardedReportMessages / forwardingShare}
 	for _, now := range []time.Time{scriptStart, scriptStart.Add(subscribercore.ReportIntervalEpochs * testEpochLength)} {
 		peer.Step(now, network)
 		for key := range liarCount {
@@ -205,7 +205,7 @@ func TestRepeatersLeaveHalfOfTheForwardingBudget(t *testing.T) {
 		}
 	}
 	require.Greater(t, forwardedCount, liarCount)
-	require.InDelta(t, repeaterFill, peer.forwarding.fill, 0.01)
+	require.InDelta(t, repeaterFill, peer.forwarding.getFill(), 0.01)
 }
 
 func TestBallotOnARecordListsTheSamplesOfItsObservedLoss(t *testing.T) {

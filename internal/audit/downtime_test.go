@@ -24,6 +24,7 @@ type timedLinkEvent struct {
 func runTimedSample(isPaired bool, events []timedLinkEvent, repairs ...subscribercore.LinkEvent) *Sample {
 	const step = 100 * time.Millisecond
 	sample := &Sample{
+		meter:  sampleMeter{funds: newBudget(testCapacity)},
 		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: []protocol.RelayID{2, 3, 4}},
 		window: window{duration: 8 * time.Second, meanMessages: 2, maxBatches: 64, isPaired: isPaired},
 		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: 2 * time.Second},

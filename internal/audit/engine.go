@@ -183,7 +183,7 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 	}
 	due.isFetching, e.actions = true, append(e.actions, request)
 	if audited.policy.ticketCount > 1 {
-		audited.budget.spendMessages(now, exchangeMessages)
+		audited.budget.spendMessages(exchangeMessages)
 	}
 }
 
@@ -205,11 +205,11 @@ func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
 
 func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, samplesPerS float64) {
 	audited, stream := due.suspect, planned.order.Stream
-	reservation := audited.budget.getShare(due.getReservedCost(planned.order.window))
-	if planned.ticket.Credential == nil || reservation+e.getFailureReserve(audited.budget) > audited.budget.refill(now) || !audited.hasStream(stream) {
+	reservation := planned.order.window.estimateCost().messages
+	if planned.ticket.Credential == nil || !audited.budget.canSpend(reservation+e.getFailureReserve()) || !audited.hasStream(stream) {
 		return
 	}
-	audited.budget.spendShare(now, reservation)
+	audited.budget.spendMessages(reservation)
 	e.runningCount++
 	audited.runningCount, audited.hasOpenedSample = audited.runningCount+1, true
 	planned.order.window.ignoresSilence = planned.order.window.isRapid && audited.hasPartialLoss
@@ -217,7 +217,8 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
 		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
 		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
-		sampler:      due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum, reservation: reservation,
+		sampler:      due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum,
+		meter: sampleMeter{funds: audited.budget, estimate: reservation},
 		timing: subscribercore.Timing{
 			EpochLength: e.config.EpochLength, Deadline: time.Duration(stream.GetDeadlineMs()) * time.Millisecond,
 			DeclaredRate: stream.GetDeclaredMessagesPerS(),
@@ -225,12 +226,19 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 	}})
 }
 
+// getFailureReserve returns the messages that a sentinel needs if its open samples, and one more, all fail. It opens
+// hundreds before the first has ended.
+func (e *engine) getFailureReserve() float64 {
+	if e.sponsor == 0 {
+		return 0
+	}
+	return float64((e.runningCount + 1) * failureMessages)
+}
+
 func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
-	audited.budget.spendShare(now, audited.budget.getShare(sample.cost)-sample.reservation)
-	if audited.recordSampleCost(sample); e.sponsor != 0 {
-		sample.sampler.overrun.addSample(sample, audited.budget.capacity.messages)
-	}
+	sample.meter.refundUnused()
+	audited.recordSampleCost(sample)
 	audited.recordBatchSize(sample, e.config.EpochLength)
 	e.runningCount--
 	if audited.runningCount--; !e.isAudited(audited) {

@@ -41,7 +41,7 @@ func (s *suspect) observeExpiredRate(now time.Time, sample *Sample, epochLength 
 
 // reportStoppedPublisher tells other sponsors' sentinels, through the ledger. They get no tickets for the stream.
 func (e *engine) reportStoppedPublisher(now time.Time, audited *suspect, streamID uint32) {
-	audited.budget.spendMessages(now, exchangeMessages)
+	audited.budget.spendMessages(exchangeMessages)
 	e.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportPublishRates{
 		ReportPublishRates: &apiv1.ReportPublishRates{StreamIds: []uint32{streamID}, MessagesPerEpoch: []uint64{0}},
 	}})

@@ -20,7 +20,7 @@ type engineFixture struct {
 
 func newEngineFixture(ticketCount int) *engineFixture {
 	f := &engineFixture{engine: engine{config: Config{EpochLength: 600 * time.Second, Random: rand.New(rand.NewPCG(1, 2))}}, now: scriptStart}
-	f.addSuspect(f.now, scriptedTarget, &policy{baseRate: 45_000, ticketCount: ticketCount}, &budget{capacity: newCost(1e6), fill: 1})
+	f.addSuspect(f.now, scriptedTarget, &policy{baseRate: 45_000, ticketCount: ticketCount}, newBudget(1e6))
 	f.reportSubscribers(1000)
 	return f
 }

@@ -87,7 +87,7 @@ func (s *sampler) adaptWindow(planned window, epochLength time.Duration) window 
 		if s.hint.GetIsSilent() && s.hint.GetIsMostlyDown() { // A missing heartbeat shows that, on any stream.
 			duration = scaleDuration(epochLength, briefWindowEpochs)
 		}
-		planned.expectsFailure = s.hint.GetIsMostlyDown() && s.suspect.policy == &jurorPolicy && s.suspect.budget.capacity.messages < rules.CountingSeatMessages/2
+		planned.expectsFailure = s.hint.GetIsMostlyDown() && s.suspect.policy == &jurorPolicy && s.suspect.budget.capacity < rules.CountingSeatMessages/2
 		planned.isWhole, planned.isExtended = true, duration > planned.duration
 		planned.duration, planned.meanMessages = duration, planned.countMessages(duration)
 	}

@@ -160,7 +160,7 @@ func (s *seat) countSeats() float64 { return float64(court.CountSeats(s.panel, s
 // startSamples spreads the budget of all of the juror's seats over the policy's duration.
 func (s *seat) startSamples(now time.Time, parameters *policy, deadline time.Time) {
 	epochLength, messageCount := s.juror.config.EpochLength, s.countSeats()*float64(s.panel.GetSeatMessageBudget())
-	s.suspect = s.juror.addSuspect(now, protocol.RelayID(s.record.GetAccusedId()), parameters, &budget{capacity: newCost(messageCount), fill: 1})
+	s.suspect = s.juror.addSuspect(now, protocol.RelayID(s.record.GetAccusedId()), parameters, newBudget(messageCount))
 	duration := max(minVoteTime, min(deadline.Sub(now), scaleDuration(epochLength, parameters.durationEpochs)))
 	s.caseID, s.rateScale, s.voteAt = protocol.CaseID(s.record.GetId()), messageCount*epochLength.Seconds()/duration.Seconds(), now.Add(duration)
 }
@@ -191,7 +191,7 @@ func (s *seat) hasOpenSamples() bool { return s.runningCount+len(s.unverified) >
 
 func (s *seat) newBallot(now time.Time, finding apiv1.Finding, found proof) *apiv1.CastVote {
 	summary := s.summarizeSamples(now, found)
-	summary.MessageCount = uint32((1 - s.budget.fill) * s.budget.capacity.messages)
+	summary.MessageCount = uint32(s.budget.getSpent())
 	return &apiv1.CastVote{
 		CaseId: uint64(s.caseID), PanelIndex: uint32(s.panelIndex), Finding: finding, Samples: summary,
 		ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY,

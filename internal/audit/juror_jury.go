@@ -47,7 +47,7 @@ func newJuryTask(now time.Time, held *seat) *juryTask {
 		t.focus.sampler = &t.samplers[agedSampler]
 	}
 	t.focus.sampler.setHint(hint, epochLength)
-	t.focus.messagesPerEpoch = budgetsPerEpoch * t.budget.capacity.messages
+	t.focus.messagesPerEpoch = budgetsPerEpoch * t.budget.capacity
 	t.voteAt = t.countsUntil
 	return t
 }
@@ -73,7 +73,7 @@ func (t *juryTask) startCount() {
 		current = &t.samplers[freshSampler]
 		t.fitSmallBudget(t.logThreshold, t.juror.config.EpochLength)
 	}
-	observedCount := budgetsPerEpoch * t.budget.capacity.messages / current.meanCost.messages
+	observedCount := budgetsPerEpoch * t.budget.capacity / current.meanCost.messages
 	if !current.hint.GetIsTotal() {
 		observedCount *= 2
 	}
@@ -114,7 +114,7 @@ func (t *juryTask) selectBallot(now time.Time) *apiv1.CastVote {
 	} else if !t.stalledAt.IsZero() { // The accused could not have announced a restart.
 		return nil
 	}
-	isSpent := t.count.neededCount > 0 && t.focus.sampler != nil && t.budget.fill < t.budget.getShare(t.focus.sampler.meanCost) && !t.hasOpenSamples()
+	isSpent := t.count.neededCount > 0 && t.focus.sampler != nil && t.budget.getBalance() < t.focus.sampler.meanCost.messages && !t.hasOpenSamples()
 	isLast, misses := isSpent || isDue(now, t.getEndTime()), t.listMisses()
 	if selected := t.selectMisses(misses, isLast); selected != nil {
 		return t.awaitAnnouncement(now, selected)

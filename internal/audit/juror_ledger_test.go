@@ -58,7 +58,7 @@ func TestLedgerOutageAcquitsNobody(t *testing.T) {
 			panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_SCREENING, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE}
 			ballot, votedAt := runSeatAcrossLedgerOutage(t, panel, outage, func(elapsed time.Duration, action Action) Event {
 				sample, now := action.(RunSample).Sample, scriptStart.Add(elapsed)
-				sample.openedAt, sample.endedAt, sample.servedAt, sample.delivered, sample.cost = now, now, now, newCost(1), newCost(3)
+				sample.openedAt, sample.endedAt, sample.servedAt, sample.delivered, sample.meter.sentCount = now, now, now, newCost(1), 3
 				if _, isDropping := findRange([]timeRange{loss}, elapsed); isDropping {
 					sample.loss[measureAnchored][classRelay] = 3
 				}

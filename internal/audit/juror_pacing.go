@@ -26,8 +26,8 @@ func (s *suspect) recordSampleCost(sample *Sample) {
 	}
 	batchLimits, _ := ticket.ListBatchLimits(TicketOrder{window: sample.window}.GetBatchCount())
 	ticketPrice := GetTicketPrice(sample.window.countMessages(time.Second), slices.Max(batchLimits))
-	s.costs.reservedShare += sample.reservation
-	s.costs.chargedShare += max(s.budget.getShare(sample.cost), s.budget.getShare(newCost(ticketPrice)))
+	s.costs.reservedShare += sample.meter.estimate / s.budget.capacity
+	s.costs.chargedShare += max(sample.meter.sentCount, ticketPrice) / s.budget.capacity
 }
 
 // getPacedRate returns the rate, in budgets per duration at the estimated cost, that spends the rest of the budget by
@@ -37,7 +37,7 @@ func (s *suspect) getPacedRate(now time.Time, epochLength time.Duration) float64
 	if pacing == nil || s.costs.chargedShare == 0 || s.failedCounts[classRelay] == 0 {
 		return 0
 	}
-	remainingShare := min(s.budget.refill(now), 1-s.costs.chargedShare)
+	remainingShare := min(s.budget.getFill(), 1-s.costs.chargedShare)
 	remainingTime := max(pacing.endsAt.Sub(now), 2*getRefreshInterval(epochLength)) // scheduleSuspect keeps a rate for that long.
 	return remainingShare * s.costs.reservedShare / s.costs.chargedShare * pacing.duration.Seconds() / remainingTime.Seconds()
 }

@@ -53,7 +53,7 @@ func (t *recordTask) selectBallot(now time.Time) *apiv1.CastVote {
 // canSample is false for an accused that is off its streams, which must not void a record, and for a seat that cannot
 // afford one sample.
 func (t *recordTask) canSample() bool {
-	return t.target == nil || len(t.streams) > 0 && t.samplers[freshSampler].meanCost.messages+exchangeMessages <= t.budget.capacity.messages
+	return t.target == nil || len(t.streams) > 0 && t.samplers[freshSampler].meanCost.messages+exchangeMessages <= t.budget.capacity
 }
 
 // hasExcessSkips reports whether a relay that spends its whole allowance at random on the sampled stream would show as

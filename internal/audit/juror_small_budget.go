@@ -27,7 +27,7 @@ type smallBudget struct {
 // fitSmallBudget precedes the first sample of a jury seat without a hint.
 func (s *suspect) fitSmallBudget(logThreshold float64, epochLength time.Duration) {
 	fresh := &s.samplers[freshSampler]
-	seatMessages := s.budget.capacity.messages * jurorPolicy.logThreshold / logThreshold
+	seatMessages := s.budget.capacity * jurorPolicy.logThreshold / logThreshold
 	if seatMessages >= ordinarySampleCount*fresh.meanCost.messages {
 		return
 	}

@@ -28,7 +28,7 @@ func (o *outageSurvey) handleEvent(now time.Time, held *seat, event Event) {
 		isDisconnected := event.getDowntimeLoss() > 0 && event.outage.fault == subscribercore.FaultDisconnected && !event.LacksRoute
 		if isDisconnected && !o.isRunning && !o.isKnownDown && o.surveyCount < maxSurveys {
 			o.isRunning, held.juror.actions = true, append(held.juror.actions, AttemptHandshake{Relay: held.relay})
-			held.budget.spendMessages(now, exchangeMessages)
+			held.budget.spendMessages(exchangeMessages)
 		}
 	case HandshakeEnded:
 		if event.Relay != held.relay || !o.isRunning {

@@ -23,14 +23,16 @@ const (
 type Peer struct {
 	watcher
 	// forwarding bounds the reports that go to a sentinel, which pays for them. No check can starve it.
-	forwarding budget
+	forwarding *budget
+	// The accounts renew the budget and forwarding.
+	account, forwardingAccount localAccount
 	// unroutedSamples holds each relay's failed samples without a route, until a probe of it ends.
 	unroutedSamples map[protocol.RelayID][]*Sample
 }
 
 // NewPeer returns the Core of relay config.Self. It has no budget until the first NetworkUpdated.
 func NewPeer(config Config) *Peer {
-	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages), unroutedSamples: map[protocol.RelayID][]*Sample{}}
+	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages), forwarding: new(budget), account: localAccount{reserve: maxCheckMessages}, unroutedSamples: map[protocol.RelayID][]*Sample{}}
 	peer.judgeSample, peer.fitBudget = peer.continueCheck, peer.scaleCheck
 	return peer
 }
@@ -44,13 +46,16 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 		p.applyEvent(now, event)
 	}
 	if position, isDue := p.drawBackground(now); isDue {
-		p.budget.spendMessages(now, probeMessages)
+		p.budget.spendMessages(probeMessages)
 		p.actions = append(p.actions, SendProbe{position})
 	}
 	switch event := event.(type) {
 	case NetworkUpdated:
-		p.applyNetwork(now, event)
-		p.resizeBudget(now, &p.forwarding, event.Status, forwardingShare*getForwardingDeliveries(event))
+		earned := p.policy.watchedShare*float64(event.WatchedDeliveries) + p.policy.unwatchedShare*float64(event.UnwatchedDeliveries)
+		p.account.renewBudget(now, p.budget, event.Status, earned, p.config.EpochLength)
+		p.forwardingAccount.renewBudget(now, p.forwarding, event.Status, forwardingShare*getForwardingDeliveries(event), p.config.EpochLength)
+		p.positions = event.Positions
+		p.scheduleBackground(now)
 	case ForwardingFailed:
 		p.startCheck(now, protocol.RelayID(event.Receipt.GetRelayId()))
 	case LossReported:
@@ -74,7 +79,7 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 func (p *Peer) probeMissingRoute(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
 	if len(p.unroutedSamples[audited.relay]) == 0 {
-		audited.budget.spendMessages(now, probeMessages)
+		audited.budget.spendMessages(probeMessages)
 		p.actions = append(p.actions, SendProbe{Position{Stream: protocol.StreamID(sample.Stream.GetStreamId()), Relay: audited.relay}})
 	}
 	p.unroutedSamples[audited.relay] = append(p.unroutedSamples[audited.relay], sample)
@@ -90,17 +95,17 @@ func getForwardingDeliveries(network NetworkUpdated) float64 {
 
 // applyLossReport checks the reported relay, or forwards the report where a sentinel can check it better.
 func (p *Peer) applyLossReport(now time.Time, report LossReported) {
-	funds := &p.budget
+	funds := p.budget
 	if report.HasSentinel {
-		funds = &p.forwarding
+		funds = p.forwarding
 	}
 	switch {
 	case !p.admitReporter(now, report.Receipt, funds):
 	case !report.HasSentinel:
-		p.budget.spendAvailable(now, 1)
+		p.budget.spendAvailable(1)
 		p.startCheck(now, protocol.RelayID(report.Receipt.GetRelayId()))
-	case p.forwarding.refill(now) >= p.forwarding.getShare(newCost(forwardedReportMessages)):
-		p.forwarding.spendMessages(now, forwardedReportMessages)
+	case p.forwarding.getBalance() > 0: // A small network's budget may hold less than one report.
+		p.forwarding.spendMessages(forwardedReportMessages)
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
 	}
 }
@@ -112,14 +117,14 @@ func (p *Peer) startCheck(now time.Time, relay protocol.RelayID) {
 	if audited != nil {
 		stageMessages *= audited.rateScale
 	}
-	if relay == p.config.Self || p.config.Random.Float64() >= p.budget.spendAvailable(now, stageMessages) {
+	if relay == p.config.Self || p.config.Random.Float64() >= p.budget.spendAvailable(stageMessages) {
 		return
 	}
 	if audited == nil {
-		audited = p.addSuspect(now, relay, p.policy, &budget{capacity: newCost(laterStageMessages)})
+		audited = p.addSuspect(now, relay, p.policy, &budget{capacity: laterStageMessages})
 	}
 	audited.suspectedAt = now
-	audited.budget.spendMessages(now, -stageMessages)
+	audited.budget.addBalance(stageMessages)
 	p.scheduleSuspect(now, audited)
 }
 
@@ -129,11 +134,12 @@ func (p *Peer) scaleCheck(now time.Time, audited *suspect) {
 	if factor <= audited.rateScale {
 		return
 	}
-	missing := audited.budget.refill(now) * laterStageMessages * (factor - audited.rateScale)
-	if missing > 0 && p.config.Random.Float64() >= p.budget.spendAvailable(now, missing) {
-		audited.budget.fill = 0
+	fill := audited.budget.getFill()
+	if missing := fill * laterStageMessages * (factor - audited.rateScale); missing > 0 && p.config.Random.Float64() >= p.budget.spendAvailable(missing) {
+		fill = 0
 	}
-	audited.rateScale, audited.budget.capacity = factor, newCost(factor*laterStageMessages)
+	audited.rateScale = factor
+	audited.budget.renewBalance(factor*laterStageMessages, fill*factor*laterStageMessages, audited.budget.getSpent())
 }
 
 // continueCheck refills a check after a failed sample, or flags the relay and takes back what the check has left.
@@ -144,7 +150,7 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 	if audited.showsOnlySilence() { // The next samples then confirm a silence without waiting for a skip.
 		audited.adaptSamplers(p.config.EpochLength)
 	}
-	share := 1 - audited.budget.refill(now)
+	share := 1 - audited.budget.getBalance()/audited.budget.capacity
 	if found, isDue := p.takeAccusation(now, audited); isDue {
 		share--
 		summary := audited.summarizeSamples(now, found)
@@ -155,5 +161,7 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary,
 		}}})
 	}
-	audited.budget.spendMessages(now, -p.budget.spendMessages(now, share*audited.budget.capacity.messages))
+	count := min(share*audited.budget.capacity, max(0, p.budget.getBalance()+min(maxCheckMessages, p.account.overdraft)))
+	p.budget.spendMessages(count)
+	audited.budget.addBalance(count)
 }

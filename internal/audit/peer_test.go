@@ -36,9 +36,10 @@ func TestPeerForwardsEachReporterOnceAndWithinItsBudget(t *testing.T) {
 	forwardedCount := 1
 	for key := 1; now.Sub(scriptStart) < testWindow; key++ {
 		now = now.Add(time.Second)
+		peer.Step(now, NetworkUpdated{Status: &apiv1.NetworkStatus{DeliveriesPerEpoch: deliveries}, WatchedDeliveries: deliveries})
 		forwardedCount += countForwarded(key)
 	}
-	require.LessOrEqual(t, float64(forwardedCount*forwardedReportMessages), forwardingShare*deliveries*rules.WindowEpochs)
+	require.LessOrEqual(t, float64(forwardedCount*forwardedReportMessages), forwardingShare*deliveries*rules.WindowEpochs+forwardedReportMessages)
 }
 
 func TestPeersThatCannotAffordACheckTakeTurns(t *testing.T) {
@@ -51,7 +52,7 @@ func TestPeersThatCannotAffordACheckTakeTurns(t *testing.T) {
 			checkCount += countActions[FetchTarget](peer.Step(scriptStart, LossReported{Receipt: newTestReport(uint32(2+key), key)}))
 		}
 	}
-	affordableCount := peerCount * peerPolicy.unwatchedShare * deliveries * rules.WindowEpochs / rules.CapacitiesPerWindow / firstStageMessages
+	affordableCount := peerCount * peerPolicy.unwatchedShare * deliveries / firstStageMessages
 	require.Less(t, float64(checkCount), affordableCount)
 	require.Greater(t, float64(checkCount), affordableCount/2)
 }

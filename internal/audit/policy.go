@@ -56,20 +56,18 @@ type policy struct {
 	// ticketCount is the size of a request for tickets. It is 1 for an auditor that issues them itself, at no cost.
 	ticketCount int
 
-	// A peer or sentinel may spend these shares of the deliveries with and without a sentinel, and backgroundShare of
-	// that on relays about which nobody complains.
+	// A peer may spend these shares of the deliveries with and without a sentinel. A peer or sentinel spends backgroundShare of
+	// its budget on relays about which nobody complains.
 	watchedShare, unwatchedShare, backgroundShare float64
 
 	// durationEpochs is the time after which a seat votes without a proof. It is 0 for a peer or sentinel.
 	durationEpochs float64
 }
 
-// The 1% of P4, where a sentinel watches: 0.56% for it and the reports that it gets, 0.325% for flags and panels, and
-// 0.02% for the peers. Elsewhere: 0.65% for flags and panels, and 0.25% for the peers. The rest is for withholding
-// receipts. forwardingShare bounds the sentinel's reports.
+// forwardingShare bounds the reports that a peer forwards. The sentinel pays for them.
 const forwardingShare = 0.001
 
 var sentinelPolicy = policy{
 	logThreshold: math.Log(rules.RecordThreshold), ticketCount: 1,
-	watchedShare: 0.0056, backgroundShare: 0.02,
+	backgroundShare: 0.02,
 }

@@ -57,9 +57,8 @@ type Sample struct {
 	window  window
 	// exposure is the expected number of open windows for each subscriber of the relay.
 	exposure float64
-	// reservation is the part of the budget that was taken for the expected cost.
-	reservation float64
-	timing      subscribercore.Timing
+	meter    sampleMeter
+	timing   subscribercore.Timing
 
 	actions    []LinkAction
 	lastLinkID LinkID
@@ -101,7 +100,6 @@ type Sample struct {
 	// counted is the part of the result that the Core already has, and isProgress marks a copy with a further part.
 	counted    sampleCounts
 	isProgress bool
-	cost       cost
 }
 
 // IsDone reports whether the sample has ended.
@@ -319,7 +317,7 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		s.loss[measureMatched] = s.loss[measureOpening]
 	}
 	isOverrun := now.Before(s.windowStart) && s.link.received.frames > s.window.maxBatches+2*s.window.countMessages(s.window.age)
-	if isComplete || isOverrun || isDue(now, timeoutAt) {
+	if isComplete || isOverrun || s.meter.isOverdrawn && s.outage.fault == subscribercore.FaultNone || isDue(now, timeoutAt) {
 		return s.completeSample(now)
 	} else if s.hasProgress() {
 		s.actions = append(s.actions, LinkAction{Kind: ReportProgress})

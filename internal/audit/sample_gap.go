@@ -57,7 +57,7 @@ func (s *Sample) observeGapControl(now time.Time, event subscribercore.LinkEvent
 			s.sendRequest(&g.control, RepairLink, subscribercore.Mode{After: after})
 		}
 	case subscribercore.LinkRepairData:
-		s.cost.add(cost{messages: float64(event.Header.MessageCount), frames: 1}, 1)
+		s.meter.addMessages(float64(event.Header.MessageCount))
 		if s.closeLink(now, &g.control); event.Header.FirstSequence <= after+1 && after < event.Header.GetHead() {
 			g.count = 0
 		}

@@ -76,7 +76,7 @@ func (s *Sample) openLink(now time.Time, relay protocol.RelayID, mode subscriber
 
 func (s *Sample) sendRequest(l *link, kind LinkActionKind, mode subscribercore.Mode) {
 	s.actions = append(s.actions, LinkAction{Kind: kind, Link: l.id, Relay: l.relay, Mode: mode})
-	s.cost.add(newCost(exchangeMessages), 1)
+	s.meter.addMessages(exchangeMessages)
 }
 
 // closeLink also charges the batches that the relay sends until the close reaches it. That takes one round trip.
@@ -85,7 +85,7 @@ func (s *Sample) closeLink(now time.Time, l *link) {
 		return
 	}
 	if l.received.frames > 0 {
-		s.cost.add(l.received, l.handshakeDuration.Seconds()/handshakeRoundTrips/max(now.Sub(l.fedAt), s.window.duration).Seconds())
+		s.meter.addMessages(l.received.messages * l.handshakeDuration.Seconds() / handshakeRoundTrips / max(now.Sub(l.fedAt), s.window.duration).Seconds())
 	}
 	s.actions = append(s.actions, LinkAction{Kind: CloseLink, Link: l.id, Relay: l.relay})
 	*l = link{}
@@ -107,7 +107,7 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		// Older batches were not requested. Charging them would let a relay empty the budget with its history.
 		batch := getBatchCost(observation)
 		l.received.add(batch, 1)
-		s.cost.add(batch, 1)
+		s.meter.addBatch(batch.messages)
 	case observation.ShouldPing && observation.Fault == subscribercore.FaultNone && s.window.hasNewFeed():
 		// These pings only speed up a subscriber's repairs. A relay that spares the links without them spares new links,
 		// which aged samples expose.

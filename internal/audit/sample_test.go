@@ -28,7 +28,7 @@ func TestSampleCountsSkipsAndItsOwnCost(t *testing.T) {
 	sample := relayScript{acceptDial, func(_ protocol.RelayID, index int) bool { return index != 3 && index != 4 }}.runSample(t)
 	require.Equal(t, [measureCount][classCount]float64{measureAnchored: {classRelay: 2}}, sample.loss)
 	// The subscription, six batches of the window and the one that ends it.
-	require.InDelta(t, exchangeMessages+7, sample.cost.messages, 0.1)
+	require.InDelta(t, exchangeMessages+7, sample.meter.sentCount, 0.1)
 }
 
 func TestRefusalCountsOnlyWhileAControlServes(t *testing.T) {
@@ -59,6 +59,7 @@ func TestBackupSampleWithoutALinkSetsNoExpiredTimer(t *testing.T) {
 	// The target's head is an epoch old, so the sample closes its link. No control answers before the switch is due.
 	model := sampleModel{stream: modelStream{frameInterval: time.Second, stoppedAt: -testEpochLength}, control: modelRelay{ignoresDials: true}}
 	sample := &Sample{
+		meter:  sampleMeter{funds: newBudget(testCapacity)},
 		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls},
 		window: window{age: time.Second, duration: time.Second, isBackup: true},
 		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline},
@@ -99,8 +100,8 @@ func TestSampleChargesTheBacklogOfARelayThatCatchesUp(t *testing.T) {
 	sample := relayScript{sendBacklog, func(protocol.RelayID, int) bool { return true }}.runSample(t)
 	require.False(t, sample.hasLoss())
 	var violation error
-	if sample.cost.messages < backlogCount {
-		violation = fmt.Errorf("the sample cost its budget %.0f messages, expected at least the %d that the relay sent", sample.cost.messages, backlogCount)
+	if sample.meter.sentCount < backlogCount {
+		violation = fmt.Errorf("the sample cost its budget %.0f messages, expected at least the %d that the relay sent", sample.meter.sentCount, backlogCount)
 	}
 	expectedfailure.Require(t, "backlog-samples-exceed-audit-budget", violation, `the sample cost its budget \d+ messages`)
 }

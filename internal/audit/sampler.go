@@ -24,6 +24,17 @@ const (
 	maxBatchesPerS   = 1000
 )
 
+// cost is an amount of audit traffic. A batch is one frame of one or more messages.
+type cost struct{ messages, frames float64 }
+
+// newCost returns the cost of count frames of one message each.
+func newCost(count float64) cost { return cost{messages: count, frames: count} }
+
+func (c *cost) add(other cost, factor float64) {
+	c.messages += other.messages * factor
+	c.frames += other.frames * factor
+}
+
 // window is the part of a sample that is fixed before it opens.
 type window struct {
 	// age is the time from the subscription to the window. A backup link spends it without a live feed.
@@ -113,8 +124,6 @@ type sampler struct {
 	meanCost          cost
 	// meanMessages is the mean content of a window.
 	meanMessages float64
-	// overrun is measured only by a sentinel, whose samples of all relays share one budget.
-	overrun costOverrun
 
 	// waitingCount openings wait for a ticket, the last of them drawn at waitingRate. omittedCount got none.
 	waitingCount, omittedCount int

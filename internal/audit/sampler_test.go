@@ -19,12 +19,13 @@ func TestLongSampleOfABurstCostsAboutItsReservation(t *testing.T) {
 	stream := modelStream{frameInterval: time.Second, speedUpAt: planned.age, speedUpFactor: 20}
 	sample := sampleModel{stream: stream}.runCustomWindow(planned, 0)
 	require.True(t, sample.isConclusive())
-	require.Less(t, sample.cost.messages, 2*planned.estimateCost().messages)
+	require.Less(t, sample.meter.sentCount, 2*planned.estimateCost().messages)
 }
 
 // The driver shows a head proof on each link that a sample opens after its first frame.
 func TestBackupSampleHasAHeadToProve(t *testing.T) {
 	sample := &Sample{
+		meter:  sampleMeter{funds: newBudget(testCapacity)},
 		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls},
 		window: window{age: testEpochLength / 4, duration: time.Second, isBackup: true},
 		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline},

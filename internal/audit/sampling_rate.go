@@ -39,7 +39,7 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 		if index != freshSampler {
 			return 0
 		}
-		return failuresPerEpoch * s.budget.getShare(s.samplers[index].meanCost) * s.budget.capacity.frames
+		return failuresPerEpoch * s.samplers[index].meanCost.messages
 	}
 	switch {
 	case s.policy.baseRate == 0:
@@ -48,7 +48,7 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 	case s.smallBudget != nil: // A failed sample proves more at a lower rate, so the budget lasts for the whole duration.
 		rate = cmp.Or(s.getPacedRate(now, epochLength), 1)
 	default:
-		rate = max(s.policy.baseRate*math.Sqrt(s.budget.refill(now)), s.getPacedRate(now, epochLength))
+		rate = max(s.policy.baseRate*math.Sqrt(s.budget.getFill()), s.getPacedRate(now, epochLength))
 	}
 	if now.Before(s.provedUntil) {
 		rate *= provedRateFactor
@@ -64,14 +64,14 @@ func (s *suspect) getCostFactor() float64 {
 }
 
 func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
-	fill, freshScore := s.budget.refill(now), s.getScore(now, freshSampler, epochLength)
+	fill, freshScore := s.budget.getFill(), s.getScore(now, freshSampler, epochLength)
 	switch rapidRate := s.getRapidRate(now, epochLength); {
 	case index == rapidSampler:
 		return rapidRate
 	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
 		return 0 // Cheaper samples show a loss that explains the reports.
 	}
-	savings := fill * s.budget.capacity.frames
+	savings := fill * s.budget.capacity
 	// An aged sample needs a score that is higher in proportion to its cost. So does a low budget, which makes many honest
 	// suspects yield to those whose samples fail.
 	price := math.Exp(convictionScore) * s.samplers[min(index, agedSampler)].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, searchMessages*float64(s.population.relayCount)/savings)
@@ -90,7 +90,7 @@ func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) 
 // getRapidRate spends on speed only what a slow conviction of every recent suspect would leave, and one that
 // takes the whole window of P3.
 func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
-	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.refill(now)
+	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity, s.budget.getFill()
 	// Reports alone earn the full rate only from a full budget.
 	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
 	reserve := max(lowFill, rules.WindowEpochs*convictionRate/capacity, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)

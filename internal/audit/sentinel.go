@@ -15,6 +15,7 @@ import (
 // for path faults, which eject nobody on its word, and publishes each epoch's delivery quality.
 type Sentinel struct {
 	watcher
+	account      ledgerAccount
 	sweep        sweep
 	launchedAt   time.Time
 	settledEpoch protocol.Epoch
@@ -31,13 +32,10 @@ type epochRecord struct {
 // complaintMessages is about what one complaint about an honest relay costs.
 const complaintMessages = 30
 
-// maxFundedShare of the budget leaves a small network's sentinel enough for the follow-up jury.
-const maxFundedShare = 0.5
-
-// NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first NetworkUpdated.
+// NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first BudgetSettled.
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
 	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, complaintMessages), epochs: map[protocol.Epoch]*epochRecord{}}
-	sentinel.sponsor, sentinel.judgeSample = sponsor, sentinel.recordSample
+	sentinel.sponsor, sentinel.judgeSample, sentinel.budget.isPrepaid = sponsor, sentinel.recordSample, true
 	return sentinel
 }
 
@@ -49,17 +47,17 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	}
 	switch event := event.(type) {
 	case NetworkUpdated:
-		s.applyNetwork(now, event)
-		s.takeUnusedMessages(now, event)
+		s.positions = event.Positions
 		s.applySettlement(now, event.Status)
 	case LossReported:
-		s.budget.spendMessages(now, forwardedReportMessages)
-		if s.admitReporter(now, event.Receipt, &s.budget) {
+		s.budget.spendMessages(forwardedReportMessages)
+		if s.admitReporter(now, event.Receipt, s.budget) {
 			s.addReport(now, event.Receipt)
 			s.ensureEpochRecord(now).ensureQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++
 		}
 	}
 	s.advanceSweep(now)
+	s.settleBudget(now, event)
 	return s.actions
 }
 
@@ -112,20 +110,8 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 		}
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{
 			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary, HasPathFaults: found.class == classPath,
-			FundedMessages: s.fundJury(now, audited, found),
 		}}})
 	}
-}
-
-// fundJury pays for the two juries that a relay's first two accusations of path faults obtain. A relay that is accused
-// more often has probably been acquitted, and must not take the budget from the search. A jury on a total silence costs little.
-func (s *Sentinel) fundJury(now time.Time, audited *suspect, found proof) uint32 {
-	if found.class != classPath || audited.fundedJuryCount == 2 || audited.isTotallySilent() {
-		return 0
-	}
-	audited.fundedJuryCount++
-	spareMessages := max(0, s.budget.refill(now)-lowFill/2) * s.budget.capacity.frames
-	return uint32(s.budget.spendMessages(now, min(rules.MaxFundedMessages, maxFundedShare*s.budget.capacity.frames, spareMessages)))
 }
 
 // applySettlement submits what is due for the settled epochs. A claim waits for its proof while the ledger accepts it.
@@ -148,7 +134,7 @@ func (s *Sentinel) submitQuality(now time.Time, epoch protocol.Epoch) {
 	relays := slices.SortedFunc(maps.Values(s.epochs[epoch].quality), func(a, b *apiv1.DeliveryQuality) int { return cmp.Compare(a.GetRelayId(), b.GetRelayId()) })
 	clear(s.epochs[epoch].quality)
 	for batch := range slices.Chunk(relays, rules.MaxReportedRelays) {
-		s.budget.spendMessages(now, exchangeMessages)
+		s.budget.spendMessages(exchangeMessages)
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportDeliveryQuality{
 			ReportDeliveryQuality: &apiv1.ReportDeliveryQuality{Epoch: uint64(epoch), Relays: batch},
 		}})
@@ -172,7 +158,7 @@ func (s *Sentinel) submitClaims(now time.Time, epoch protocol.Epoch) {
 		}
 	}
 	for batch := range slices.Chunk(claims, rules.MaxReportedRelays) {
-		s.budget.spendMessages(now, exchangeMessages)
+		s.budget.spendMessages(exchangeMessages)
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_WithholdPay{WithholdPay: &apiv1.WithholdPay{
 			Epoch: uint64(epoch), BatchId: s.config.Random.Uint64() | 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS, Claims: batch,
 		}}})

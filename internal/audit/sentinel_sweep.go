@@ -30,7 +30,7 @@ func (s *Sentinel) advanceSweep(now time.Time) {
 	if now.Before(s.sweep.dueAt) {
 		return
 	}
-	if !s.sweep.dueAt.IsZero() && len(s.positions) > 0 && s.budget.refill(now) > surplusFill {
+	if !s.sweep.dueAt.IsZero() && len(s.positions) > 0 && s.budget.getFill() > surplusFill {
 		// The unsigned differences wrap around after the highest ID.
 		s.sweep.lastRelay = slices.MinFunc(s.positions, func(a, b Position) int { return cmp.Compare(a.Relay-s.sweep.lastRelay-1, b.Relay-s.sweep.lastRelay-1) }).Relay
 		audited := s.ensureSuspect(now, s.sweep.lastRelay)
@@ -38,10 +38,10 @@ func (s *Sentinel) advanceSweep(now time.Time) {
 		s.scheduleSuspect(now, audited)
 	}
 	perWindow := float64(periodsPerEpoch * rules.WindowEpochs * len(s.positions))
-	if affordableCount := s.budget.capacity.frames / budgetedSampleMessages; affordableCount < perWindow {
+	if affordableCount := s.budget.capacity / budgetedSampleMessages; affordableCount < perWindow {
 		perWindow = sweepShare * affordableCount
 	}
 	if s.sweep.dueAt = (time.Time{}); perWindow >= 1 {
-		s.sweep.dueAt = now.Add(scaleDuration(s.budget.window, 1/perWindow))
+		s.sweep.dueAt = now.Add(scaleDuration(rules.WindowEpochs*s.config.EpochLength, 1/perWindow))
 	}
 }

@@ -167,6 +167,7 @@ func (m sampleModel) runWindow(declaredRate uint32, isPaired bool) *Sample {
 func (m sampleModel) runCustomWindow(planned window, declaredRate uint32) *Sample {
 	m.random = rand.New(rand.NewPCG(1, 2))
 	return m.runSample(&Sample{
+		meter:  sampleMeter{funds: newBudget(testCapacity)},
 		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls}, window: planned,
 		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline, DeclaredRate: declaredRate},
 	})

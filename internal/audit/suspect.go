@@ -45,10 +45,9 @@ type suspect struct {
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.
-	pausedUntil     time.Time
-	provedUntil     time.Time
-	accusedAt       [classCount]time.Time
-	fundedJuryCount int
+	pausedUntil time.Time
+	provedUntil time.Time
+	accusedAt   [classCount]time.Time
 	// stalledAt is set while a seat waits for the ledger. It then opens no sample, and its audit does not end.
 	stalledAt time.Time
 
@@ -100,7 +99,7 @@ func (s *suspect) planTarget(epochLength time.Duration) {
 		if s.sponsor != 0 && protocol.SponsorID(stream.GetSponsorId()) != s.sponsor {
 			continue
 		}
-		if s.payPerEpoch += stream.GetPayPerEpoch(); stream.GetSubscriberCount() > 0 {
+		if s.payPerEpoch += stream.GetPayPerEpoch(); stream.GetSubscriberCount() > 0 && !s.target.GetIsExcused() {
 			s.streams = append(s.streams, stream)
 		}
 	}
@@ -153,11 +152,11 @@ func (s *suspect) showsOnlyPathFaults() bool {
 func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
 	for index := range s.samplers {
 		current := &s.samplers[index]
-		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.refill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) || !s.stalledAt.IsZero() {
+		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getBalance() < current.meanCost.messages || now.Before(s.pausedUntil) || !s.stalledAt.IsZero() {
 			continue
 		}
-		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
-		if index == freshSampler && s.needsSample && s.budget.fill > surplusFill {
+		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / current.meanCost.messages / epochLength.Seconds()
+		if index == freshSampler && s.needsSample && s.budget.getFill() > surplusFill {
 			current.samplesPerS = max(current.samplesPerS, 1/getRefreshInterval(epochLength).Seconds())
 		}
 		sum += current.samplesPerS

@@ -28,9 +28,10 @@ func newReportedSentinel() *reportedSentinel {
 	s := &reportedSentinel{Sentinel: NewSentinel(Config{EpochLength: testEpochLength, Random: rand.New(rand.NewPCG(1, 2))}, 1), now: scriptStart}
 	const deliveries = suspicionRelayCount * suspicionDeliveries
 	s.Step(s.now, NetworkUpdated{
-		Status:            &apiv1.NetworkStatus{DeliveriesPerEpoch: deliveries, ActiveRelayCount: suspicionRelayCount},
-		WatchedDeliveries: deliveries, Positions: make([]Position, suspicionRelayCount),
+		Status:    &apiv1.NetworkStatus{DeliveriesPerEpoch: deliveries, ActiveRelayCount: suspicionRelayCount},
+		Positions: make([]Position, suspicionRelayCount),
 	})
+	s.Step(s.now, BudgetSettled{Capacity: testPoolShare * deliveries, Balance: testPoolShare * deliveries})
 	return s
 }
 
@@ -93,7 +94,7 @@ func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
 	for range 4 {
 		s.addFreshSample(failing, true)
 	}
-	s.budget.spendShare(s.now, s.budget.refill(s.now)-0.05)
+	s.budget.spendMessages(s.budget.getBalance() - 5000)
 	require.Greater(t, s.getRate(failing, freshSampler), 10*s.getRate(reported, freshSampler))
 }
 

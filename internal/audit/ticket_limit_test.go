@@ -16,6 +16,7 @@ import (
 func TestRelayMayPauseButNotCloseALinkWithoutATicket(t *testing.T) {
 	for _, closesEveryLink := range []bool{false, true} {
 		sample := &Sample{
+			meter:  sampleMeter{funds: newBudget(testCapacity)},
 			Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: []protocol.RelayID{2}},
 			window: window{duration: time.Second, meanMessages: 2, maxBatches: 64, isBrief: true},
 			timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: 2 * time.Second},

@@ -20,6 +20,8 @@ const (
 	reporterSetCount  = 2 * duplicateSetCount
 	// repeaterFill is the part of a budget that only new reporters get. Liars repeat their reports at every chance.
 	repeaterFill = 0.5
+	// maxBackgroundCapacity, for each position, is the most of a budget from which background audits take their share.
+	maxBackgroundCapacity = 200
 	// accusationEpochs is the least time between two accusations of one class: the voting period of a jury on a record.
 	accusationEpochs = 0.25
 )
@@ -28,9 +30,7 @@ const (
 type watcher struct {
 	engine
 	policy *policy
-	budget budget
-	// unusedMessages is the last NetworkStatus.unused_panel_messages.
-	unusedMessages uint64
+	budget *budget
 
 	population   population
 	positions    []Position
@@ -45,7 +45,7 @@ type watcher struct {
 }
 
 func newWatcher(config Config, parameters *policy, backgroundMessages float64) watcher {
-	return watcher{engine: engine{config: config}, policy: parameters, backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed()}
+	return watcher{engine: engine{config: config}, policy: parameters, budget: new(budget), backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed()}
 }
 
 // GetWakeTime implements Core.
@@ -53,41 +53,11 @@ func (w *watcher) GetWakeTime() time.Time {
 	return subscribercore.GetEarliest(w.getWakeTime(), w.backgroundAt)
 }
 
-// resizeBudget lets funds give out perEpoch on average over any window. A process that starts after the first epoch may
-// replace one that has spent its budget, so it starts with half.
-func (w *watcher) resizeBudget(now time.Time, funds *budget, status *apiv1.NetworkStatus, perEpoch float64) {
-	if funds.window == 0 {
-		if *funds = newRefilledBudget(now, w.config.EpochLength); status.GetEpoch() > 1 {
-			funds.fill /= 2
-		}
-	}
-	capacity := perEpoch * rules.WindowEpochs / rules.CapacitiesPerWindow
-	budgetedShare := 1 - float64(status.GetUnbudgetedDeliveriesPerEpoch())/float64(max(1, status.GetDeliveriesPerEpoch()))
-	funds.setCapacity(now, cost{messages: capacity, frames: capacity * budgetedShare})
-}
-
-func (w *watcher) applyNetwork(now time.Time, network NetworkUpdated) {
-	perEpoch := w.policy.watchedShare*float64(network.WatchedDeliveries) + w.policy.unwatchedShare*float64(network.UnwatchedDeliveries)
-	w.resizeBudget(now, &w.budget, network.Status, perEpoch)
-	w.positions = network.Positions
-	w.scheduleBackground(now)
-}
-
-// takeUnusedMessages gives a sentinel its sponsor's part of what the panels have left unused since the last update.
-func (w *watcher) takeUnusedMessages(now time.Time, network NetworkUpdated) {
-	total := network.Status.GetUnusedPanelMessages()
-	if w.unusedMessages > 0 && total > w.unusedMessages {
-		part := float64(network.WatchedDeliveries) / float64(max(1, network.WatchedDeliveries, network.Status.GetDeliveriesPerEpoch()))
-		w.budget.spendMessages(now, -part*float64(total-w.unusedMessages))
-	}
-	w.unusedMessages = max(w.unusedMessages, total)
-}
-
 func (w *watcher) scheduleBackground(now time.Time) {
-	perWindow := w.policy.backgroundShare * rules.CapacitiesPerWindow * w.budget.capacity.frames / w.backgroundMessages
+	perWindow := w.policy.backgroundShare * rules.WindowEpochs * min(w.budget.capacity, maxBackgroundCapacity*float64(len(w.positions))) / w.backgroundMessages
 	w.backgroundAt = time.Time{}
-	if windows := w.config.Random.ExpFloat64() / perWindow; windows < 1 && len(w.positions) > 0 && w.budget.refill(now) > 0 {
-		w.backgroundAt = now.Add(scaleDuration(w.budget.window, windows))
+	if windows := w.config.Random.ExpFloat64() / perWindow; windows < 1 && len(w.positions) > 0 && w.budget.getFill() > 0 {
+		w.backgroundAt = now.Add(scaleDuration(rules.WindowEpochs*w.config.EpochLength, windows))
 	}
 }
 
@@ -103,7 +73,7 @@ func (w *watcher) drawBackground(now time.Time) (Position, bool) {
 // admitReporter reports whether receipt is the first of its kind, subscriber key and relay in a subscriber's interval
 // between reports. funds is the budget that would pay for it.
 func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt, funds *budget) bool {
-	if w.budget.capacity.messages == 0 {
+	if w.budget.capacity == 0 {
 		return false
 	}
 	// The last set is only partly expired, and a report takes time to arrive.
@@ -125,7 +95,7 @@ func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt, funds *bu
 	})
 	// A duplicate starts the interval again, because an honest subscriber sends none.
 	w.reporters[0][reporter] = struct{}{}
-	return age < 0 || age >= duplicateSetCount && funds.refill(now) >= repeaterFill
+	return age < 0 || age >= duplicateSetCount && funds.getFill() >= repeaterFill
 }
 
 func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage bool) {
@@ -141,7 +111,7 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage b
 func (w *watcher) ensureSuspect(now time.Time, relay protocol.RelayID) *suspect {
 	audited := w.suspects[relay]
 	if audited == nil {
-		audited = w.addSuspect(now, relay, w.policy, &w.budget)
+		audited = w.addSuspect(now, relay, w.policy, w.budget)
 		audited.needsSample = true
 	}
 	audited.population, w.population.relayCount = &w.population, len(w.positions)

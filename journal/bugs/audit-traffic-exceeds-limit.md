@@ -28,7 +28,7 @@ conviction. As the remaining load approaches 0, the samples that are open at the
 Two other causes are fixed: [long samples](fixed/long-samples-empty-the-budget.md), and [failed ones](fixed/silent-relays-exhaust-sentinel.md) that overdrew the sentinel's
 budget at a steady load. Billed liars were not tried again.
 
-**In partitions.** A partition is [a fall in load that nobody reports](partition-keeps-audit-budget.md).
+**In partitions.** A partition is [a fall in load that nobody reports](fixed/partition-keeps-audit-budget.md).
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -84,6 +84,9 @@ const (
 	// LedgerServiceListQuotasProcedure is the fully-qualified name of the LedgerService's ListQuotas
 	// RPC.
 	LedgerServiceListQuotasProcedure = "/streamjury.v1.LedgerService/ListQuotas"
+	// LedgerServiceGetAuditAllowanceProcedure is the fully-qualified name of the LedgerService's
+	// GetAuditAllowance RPC.
+	LedgerServiceGetAuditAllowanceProcedure = "/streamjury.v1.LedgerService/GetAuditAllowance"
 	// LedgerServiceGetCaseProcedure is the fully-qualified name of the LedgerService's GetCase RPC.
 	LedgerServiceGetCaseProcedure = "/streamjury.v1.LedgerService/GetCase"
 	// LedgerServiceGetCaseLossProcedure is the fully-qualified name of the LedgerService's GetCaseLoss
@@ -170,6 +173,8 @@ type LedgerServiceClient interface {
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
 	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
+	// GetAuditAllowance is 0 before rules 4.
+	GetAuditAllowance(context.Context, *v1.GetAuditAllowanceRequest) (*v1.AuditAllowance, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
 	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
 	ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error)
@@ -324,6 +329,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListQuotasProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListQuotas")),
+			connect.WithClientOptions(opts...),
+		),
+		getAuditAllowance: connect.NewClient[v1.GetAuditAllowanceRequest, v1.AuditAllowance](
+			httpClient,
+			baseURL+LedgerServiceGetAuditAllowanceProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetAuditAllowance")),
 			connect.WithClientOptions(opts...),
 		),
 		getCase: connect.NewClient[v1.GetCaseRequest, v1.Case](
@@ -481,6 +492,7 @@ type ledgerServiceClient struct {
 	listStreams          *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
 	getAuditTarget       *connect.Client[v1.GetAuditTargetRequest, v1.AuditTarget]
 	listQuotas           *connect.Client[v1.ListQuotasRequest, v1.ListQuotasResponse]
+	getAuditAllowance    *connect.Client[v1.GetAuditAllowanceRequest, v1.AuditAllowance]
 	getCase              *connect.Client[v1.GetCaseRequest, v1.Case]
 	getCaseLoss          *connect.Client[v1.GetCaseRequest, v1.CaseLoss]
 	listCases            *connect.Client[v1.ListCasesRequest, v1.ListCasesResponse]
@@ -661,6 +673,15 @@ func (c *ledgerServiceClient) GetAuditTarget(ctx context.Context, req *v1.GetAud
 // ListQuotas calls streamjury.v1.LedgerService.ListQuotas.
 func (c *ledgerServiceClient) ListQuotas(ctx context.Context, req *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error) {
 	response, err := c.listQuotas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAuditAllowance calls streamjury.v1.LedgerService.GetAuditAllowance.
+func (c *ledgerServiceClient) GetAuditAllowance(ctx context.Context, req *v1.GetAuditAllowanceRequest) (*v1.AuditAllowance, error) {
+	response, err := c.getAuditAllowance.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -875,6 +896,8 @@ type LedgerServiceHandler interface {
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
 	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
+	// GetAuditAllowance is 0 before rules 4.
+	GetAuditAllowance(context.Context, *v1.GetAuditAllowanceRequest) (*v1.AuditAllowance, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
 	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
 	ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error)
@@ -1025,6 +1048,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListQuotasProcedure,
 		svc.ListQuotas,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListQuotas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetAuditAllowanceHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetAuditAllowanceProcedure,
+		svc.GetAuditAllowance,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetAuditAllowance")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetCaseHandler := connect.NewUnaryHandlerSimple(
@@ -1197,6 +1226,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAuditTargetHandler.ServeHTTP(w, r)
 		case LedgerServiceListQuotasProcedure:
 			ledgerServiceListQuotasHandler.ServeHTTP(w, r)
+		case LedgerServiceGetAuditAllowanceProcedure:
+			ledgerServiceGetAuditAllowanceHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCaseProcedure:
 			ledgerServiceGetCaseHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCaseLossProcedure:
@@ -1320,6 +1351,10 @@ func (UnimplementedLedgerServiceHandler) GetAuditTarget(context.Context, *v1.Get
 
 func (UnimplementedLedgerServiceHandler) ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListQuotas is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetAuditAllowance(context.Context, *v1.GetAuditAllowanceRequest) (*v1.AuditAllowance, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetAuditAllowance is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error) {

@@ -23,8 +23,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
-// requestTimeout bounds a ledger query, a probe, a forwarded report and a handshake.
-const requestTimeout = 5 * time.Second
+const (
+	// requestTimeout bounds a ledger query, a probe, a forwarded report and a handshake.
+	requestTimeout = 5 * time.Second
+	// submitTimeout is the least time for which a transaction is retried.
+	submitTimeout = time.Minute
+)
 
 // Config holds what every auditor needs.
 type Config struct {
@@ -120,6 +124,8 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 			a.requestNetworkUpdate(ctx)
 			sendEvent(ctx, audit.ForwardingFailed(action))
 		})
+	case audit.SettleBudget:
+		return a.settleBudget(ctx, action)
 	case audit.Submit:
 		a.submitTransaction(ctx, action.Body)
 	}
@@ -140,7 +146,7 @@ func (a *auditor) fetchTarget(ctx context.Context, relay protocol.RelayID) audit
 }
 
 func (a *auditor) submitTransaction(ctx context.Context, body *apiv1.TransactionBody) {
-	submitContext, cancel := context.WithTimeout(ctx, max(a.epochLength, time.Minute))
+	submitContext, cancel := context.WithTimeout(ctx, max(a.epochLength, submitTimeout))
 	defer cancel()
 	a.meter.addMessages(kindTransaction, 2)
 	a.meter.addBytes(kindTransaction, body.SizeVT())

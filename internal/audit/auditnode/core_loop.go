@@ -22,7 +22,8 @@ type coreLoop struct {
 	events chan audit.Event
 	// reports wait until the core has a budget, which it lacks until its first traffic is reported. It would discard
 	// them, and their subscribers do not report again for two epochs.
-	reports chan audit.LossReported
+	reports    chan audit.LossReported
+	isSentinel bool
 }
 
 func newCoreLoop(auditor *auditor) *coreLoop {
@@ -55,8 +56,8 @@ func (l *coreLoop) runCore(ctx context.Context, core audit.Core) {
 		var event audit.Event = audit.Tick{}
 		select {
 		case event = <-l.events:
-			if update, isUpdate := event.(audit.NetworkUpdated); isUpdate {
-				if reports = l.reports; !hasDeliveries(update) {
+			if hasBudget, isKnown := l.checkBudget(event); isKnown {
+				if reports = l.reports; !hasBudget {
 					reports = nil
 				}
 			}
@@ -79,6 +80,17 @@ func (l *coreLoop) runCore(ctx context.Context, core audit.Core) {
 			})
 		}
 	}
+}
+
+// checkBudget reports what event says about the core's budget.
+func (l *coreLoop) checkBudget(event audit.Event) (hasBudget, isKnown bool) {
+	switch event := event.(type) {
+	case audit.NetworkUpdated:
+		return hasDeliveries(event), !l.isSentinel
+	case audit.BudgetSettled:
+		return event.Capacity > 0, !event.HasFailed
+	}
+	return false, false
 }
 
 // newWakeTimer returns nil, which never fires, for the zero wakeTime.

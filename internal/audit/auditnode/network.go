@@ -16,7 +16,7 @@ type deliveriesReader func(context.Context, *view.Snapshot) (audit.NetworkUpdate
 
 // followNetwork sends NetworkUpdated at each traffic tick until ctx ends. It reads the deliveries again when the
 // network's total or the number of its own routes has changed by a tenth, while there are none and a report waits, on
-// request, and otherwise four times an epoch.
+// request, and otherwise four times an epoch. A sentinel has no readDeliveries.
 func (a *auditor) followNetwork(ctx context.Context, loop *coreLoop, readDeliveries deliveriesReader, listCandidates func(*view.Snapshot) []audit.Position) {
 	var update audit.NetworkUpdated
 	var readAt time.Time
@@ -33,7 +33,7 @@ func (a *auditor) followNetwork(ctx context.Context, loop *coreLoop, readDeliver
 		snapshot := a.View.GetSnapshot()
 		total, routeCount := float64(snapshot.Status.GetDeliveriesPerEpoch()), float64(len(snapshot.Routes))
 		hasChanged := math.Abs(total-totalAtRead) > totalAtRead/10 || math.Abs(routeCount-routeCountAtRead) > routeCountAtRead/10
-		if request != nil || hasChanged || !hasDeliveries(update) && len(loop.reports) > 0 || time.Since(readAt) > a.epochLength/4 {
+		if readDeliveries != nil && (request != nil || hasChanged || !hasDeliveries(update) && len(loop.reports) > 0 || time.Since(readAt) > a.epochLength/4) {
 			readContext, cancel := context.WithTimeout(ctx, max(tickInterval, requestTimeout))
 			if deliveries, err := readDeliveries(readContext, snapshot); err == nil {
 				update = deliveries

@@ -36,8 +36,10 @@ func NewSentinel(config SentinelConfig) (*Sentinel, error) {
 		return nil, err
 	}
 	auditor.tickets.localIssuer = config.LocalIssuer
+	loop := newCoreLoop(auditor)
+	loop.isSentinel = true
 	return &Sentinel{
-		auditor: auditor, loop: newCoreLoop(auditor),
+		auditor: auditor, loop: loop,
 		standby: &standby{index: config.ShardIndex, isLedgerConnected: config.View.IsConnected, canDial: auditor.canDial, forwarder: auditor.forwarder},
 	}, nil
 }
@@ -66,7 +68,7 @@ func (s *Sentinel) runCore(ctx context.Context, sponsorID uint32) {
 	a := s.auditor
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.standby.listRelays(ctx, snapshot) })
+		a.followNetwork(ctx, s.loop, nil, func(snapshot *view.Snapshot) []audit.Position { return s.standby.listRelays(ctx, snapshot) })
 	})
 	tasks.Go(func() { a.watchOwnDials(ctx, s.listRelayAddresses) })
 	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(sponsorID)))
@@ -82,21 +84,4 @@ func (s *Sentinel) listRelayAddresses() (addresses []string) {
 		}
 	}
 	return addresses
-}
-
-func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) (sum audit.NetworkUpdated, err error) {
-	if snapshot.GetOwnSponsor() == nil { // The service key has been replaced.
-		return sum, nil
-	}
-	list, err := s.auditor.View.ListOwnStreams(ctx, 0)
-	if err != nil {
-		return sum, err
-	}
-	for _, stream := range list.Streams {
-		for _, subscriberCount := range stream.GetSubscriberCounts() {
-			sum.WatchedDeliveries += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
-		}
-	}
-	sum.WatchedDeliveries /= uint64(countOwnShards(snapshot))
-	return sum, nil
 }

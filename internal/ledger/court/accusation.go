@@ -6,7 +6,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
@@ -113,7 +112,6 @@ func (c *Court) SubmitSentinelRecord(sponsorID protocol.SponsorID, record *apiv1
 	}
 	evidence := &apiv1.SentinelEvidence{SponsorId: uint32(sponsorID), FiledAtMs: int64(c.now), Record: record.CloneVT()}
 	return c.amendCase(accusedID, record.Charge, func(amended *apiv1.Case) {
-		amended.FundedMessages = min(amended.FundedMessages+uint64(record.FundedMessages), 2*rules.MaxFundedMessages)
 		if index < 0 {
 			amended.SentinelEvidence = append(amended.SentinelEvidence, evidence)
 		} else {

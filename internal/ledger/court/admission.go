@@ -42,7 +42,7 @@ func (c *rules2) getReserve(class apiv1.AdmissionClass) uint64 {
 }
 
 func (c *rules2) isMostlyWatched() bool {
-	return c.ledger.GetSentinelDeliveriesPerEpoch() > c.ledger.GetDeliveriesPerEpoch()/2
+	return c.getWatchedDeliveries() > c.ledger.GetDeliveriesPerEpoch()/2
 }
 
 // panelRequest describes the next panel of a waiting case.
@@ -145,7 +145,7 @@ func (c *rules2) getBackingPrice() uint64 {
 	if reservation == 0 {
 		reservation = uint64(c.parameters.JurySize) * rules.JurySeatMessages
 	}
-	stormLimit := max(2*reservation, c.getCapacity()/3)
+	stormLimit := max(2*reservation, c.getPanelCapacity()/3)
 	colludingStake := c.pools[len(c.pools)-1].GetTotalStake().Scale(rules.ColludingStakePercent, 100)
 	return uint64(colludingStake.Scale(reservation*3/5, stormLimit))
 }
@@ -243,7 +243,7 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	}
 	seatMessages := min(request.seatMessages, getSeatBudget(available/(1+request.pendingCaseCount)))
 	if request.class == classEvidence {
-		if c.convertToBillionths(request.seatMessages*seatCount) == wholeBucket {
+		if request.seatMessages*seatCount >= c.getPanelCapacity() {
 			seatMessages = 0 // A slash is not worth a whole bucket.
 		}
 		seatMessages = max(seatMessages, voteMessages, c.getSampleMessages(request.waiting))

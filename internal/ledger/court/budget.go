@@ -8,8 +8,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// The panels' budget is a token bucket with the memory of rules.EndBucketTick. Its level is stored as a fraction of a
-// capacity that follows the reported deliveries, so a change of load leaves no debt and no surplus.
+// Under rules 2 and 3 the panels' budget is a token bucket with the memory of rules.EndBucketTick. Its level is stored as a fraction of a
+// capacity that follows the reported deliveries, so a change of load leaves no debt and no surplus. Rules 4 admit
+// panels by the same fraction, and take it from audit_pool.go.
 const (
 	// wholeBucket is the capacity in the unit of PanelBudget.spent_billionths.
 	wholeBucket = 1_000_000_000
@@ -19,6 +20,9 @@ const (
 
 // getCapacity returns the bucket's capacity in audit messages.
 func (c *rules2) getCapacity() uint64 {
+	if pool := c.budget.Pool; pool != nil {
+		return uint64(pool.Capacity + c.getAdvance())
+	}
 	budgeted, deliveries := protocol.Amount(c.getBudgetedDeliveries()), c.ledger.GetDeliveriesPerEpoch()
 	if budgeted == 0 {
 		return 0
@@ -32,7 +36,7 @@ func (c *rules2) getCapacity() uint64 {
 func (c *rules2) getSteadyCapacity() uint64 {
 	budgeted := max(1, c.getBudgetedDeliveries())
 	least := slices.Min(append(slices.Clip(c.budget.RecentDeliveries), budgeted))
-	return uint64(protocol.Amount(c.getCapacity()).Scale(least, budgeted))
+	return uint64(protocol.Amount(c.getPanelCapacity()).Scale(least, budgeted))
 }
 
 func (c *rules2) getBudget() (committed, limit uint64) {

@@ -7,7 +7,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// This file decides which of the reported deliveries pay for audit messages, for the panels and for every auditor.
+// This file decides which of the reported deliveries pay for audit messages under rules 2 and 3.
 // journal/audit-budget.md has the measurements.
 const (
 	// maxDeliveriesPerRelay caps them. Evidence needs a number of samples and not a share of the traffic, and whatever is
@@ -61,14 +61,20 @@ func (c *rules2) getBudgetedDeliveries() uint64 {
 		current = reported
 	}
 	relayCount := uint64(len(c.pools[len(c.pools)-1].GetMembership().RelayIds))
-	// The divisor subtracts the overhead from a large load, and never takes all of a small one.
-	net := uint64(protocol.Amount(current).Scale(current, current+overheadDeliveriesPerRelay*relayCount))
-	return min(net, max(maxDeliveriesPerRelay*relayCount, min(least, maxDeliveriesPerRelay*minCapRelayCount)))
+	return min(c.subtractOverhead(current), max(maxDeliveriesPerRelay*relayCount, min(least, maxDeliveriesPerRelay*minCapRelayCount)))
+}
+
+// subtractOverhead takes the whole overhead from a large load, and never all of a small one.
+func (c *rules2) subtractOverhead(deliveries uint64) uint64 {
+	relayCount := uint64(len(c.pools[len(c.pools)-1].GetMembership().RelayIds))
+	return uint64(protocol.Amount(deliveries).Scale(deliveries, deliveries+overheadDeliveriesPerRelay*relayCount))
 }
 
 // GetAuditorBudget returns NetworkStatus.unbudgeted_deliveries_per_epoch and unused_panel_messages. Both are 0 under rules 1.
 func (c *Court) GetAuditorBudget() (unbudgetedDeliveries, unusedMessages uint64) {
-	if current := c.getRules2(); current != nil {
+	if current := c.getRules2(); current != nil && current.budget.Pool != nil {
+		return c.ledger.GetDeliveriesPerEpoch() - current.getCreditedDeliveries(), 0
+	} else if current != nil {
 		return c.ledger.GetDeliveriesPerEpoch() - current.getBudgetedDeliveries(), current.budget.UnusedMessages
 	}
 	return 0, 0

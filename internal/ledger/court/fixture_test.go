@@ -34,17 +34,18 @@ type fixture struct {
 	round      protocol.Round
 	now        protocol.Timestamp
 
-	relays             map[protocol.RelayID]*court.RelayStanding
-	balances           map[protocol.RelayID]protocol.Amount
-	sentinelDeliveries uint64
-	deliveries         uint64
-	longestDeadline    time.Duration
-	fastestRate        uint64
-	rulesVersion       uint32
-	outageAt           protocol.Timestamp
-	isolatedID         protocol.RelayID
-	closedCases        map[protocol.CaseID]*apiv1.Case
-	openCaseIDs        map[protocol.RelayID]protocol.CaseID
+	relays                map[protocol.RelayID]*court.RelayStanding
+	balances              map[protocol.RelayID]protocol.Amount
+	sentinelDeliveries    uint64
+	deliveries            uint64
+	longestDeadline       time.Duration
+	unconfirmedDeliveries uint64
+	fastestRate           uint64
+	rulesVersion          uint32
+	outageAt              protocol.Timestamp
+	isolatedID            protocol.RelayID
+	closedCases           map[protocol.CaseID]*apiv1.Case
+	openCaseIDs           map[protocol.RelayID]protocol.CaseID
 }
 
 func newParameters() *apiv1.Parameters {
@@ -104,6 +105,10 @@ func (f *fixture) ServesSponsor(relayID protocol.RelayID, _ protocol.SponsorID) 
 func (f *fixture) GetDeliveriesPerEpoch() uint64 { return f.deliveries }
 
 func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return f.sentinelDeliveries }
+
+func (f *fixture) GetSponsorDeliveriesPerEpoch(protocol.SponsorID) uint64 { return f.deliveries / 2 }
+
+func (f *fixture) SumUnconfirmedDeliveries() uint64 { return f.unconfirmedDeliveries }
 
 func (f *fixture) GetFastestRate(protocol.RelayID) uint64 { return f.fastestRate }
 

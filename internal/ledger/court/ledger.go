@@ -21,6 +21,11 @@ type Ledger interface {
 	GetDeliveriesPerEpoch() uint64
 	// GetSentinelDeliveriesPerEpoch returns the part of them whose sponsors run a sentinel.
 	GetSentinelDeliveriesPerEpoch() uint64
+	// GetSponsorDeliveriesPerEpoch returns one sponsor's part of them.
+	GetSponsorDeliveriesPerEpoch(sponsorID protocol.SponsorID) uint64
+	// SumUnconfirmedDeliveries returns the part whose publisher or issuer no longer confirms its report, or whose subscribers
+	// a shared outage has probably cut off. It visits every stream.
+	SumUnconfirmedDeliveries() uint64
 	// GetFastestRate returns the highest reported messages per epoch among the relay's streams on which it has subscribers.
 	GetFastestRate(relayID protocol.RelayID) uint64
 	// GetLongestDeadline returns the longest deadline among the same streams.

@@ -50,7 +50,8 @@ func drawOperation(t *rapid.T) func(*fixture) {
 		func(f *fixture) {
 			record := newSentinelRecord(secondID)
 			if f.rulesVersion >= 4 && count%4 > 0 {
-				record.Charge, record.HasPathFaults, record.FundedMessages = apiv1.Charge_CHARGE_UNAVAILABLE, count%4 > 1, uint32(count%3*count*1000)
+				record.Charge, record.HasPathFaults = apiv1.Charge_CHARGE_UNAVAILABLE, count%4 > 1
+				f.ChargeAuditBudget(protocol.SponsorID(count%3), uint64(count*1000), count%2 == 0)
 				record.Samples.Downtime = f.getRecentOutage(time.Duration(count) * time.Second)
 			}
 			_, _ = f.SubmitSentinelRecord(protocol.SponsorID(count), record)

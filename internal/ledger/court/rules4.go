@@ -18,7 +18,7 @@ const (
 
 // rules4 is the policy of rules version 4. Skips eject on one proof. Any other loss ejects on two confirmations that no
 // single outage explains. This file has the life of a case, rules4_admission.go its panels and rules4_verdict.go their
-// outcomes. The token bucket, the checks of accusations and the timeouts are those of rules2.
+// outcomes. audit_pool.go has the budget. The checks of accusations and the timeouts are those of rules2.
 type rules4 struct{ *rules2 }
 
 // ActivateRules4 selects rules version 4. Rules 3 must be in force. Open cases close at no cost to anybody, because their
@@ -33,6 +33,7 @@ func (c *Court) ActivateRules4(isUpgrade bool) {
 	for _, record := range c.records {
 		record.Downtime = nil // These periods are no confirmations: a restart may have caused them.
 	}
+	next.budget = &apiv1.PanelBudget{Pool: new(apiv1.AuditPool)}
 	if c.policy, c.rulesVersion = next, 4; isUpgrade {
 		next.upgradeEndRound = c.sealedRound + protocol.Round(c.countRounds(rules.UpgradeEpochs*c.epochLength))
 	}
@@ -100,9 +101,6 @@ func (c *rules4) concludeCase(openCase *apiv1.Case, verdict apiv1.Verdict) {
 		verdict = apiv1.Verdict_VERDICT_UNPAID // An earlier jury has confirmed the accusation.
 	case panel.IsInterrupted:
 		verdict = apiv1.Verdict_VERDICT_EXPIRED
-	}
-	if openCase.FundedMessages > 0 {
-		c.releaseFunds(openCase)
 	}
 	c.closeCase(openCase, verdict)
 	// The open case keeps a suspension in force through a restart or a maintenance.

@@ -9,7 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// maxJuryPercent of the bucket is the most that one counting jury reserves beyond its funds, so that a small network can pay for its follow-up.
+// maxJuryPercent of the bucket is the most that one counting jury reserves, so that a small network can pay for its follow-up.
 const maxJuryPercent = 30
 
 // While the bucket holds ampleJuryCount juries of twice the usual budget, a jury gets that. Its confirmation is then
@@ -17,7 +17,7 @@ const maxJuryPercent = 30
 const ampleJuryCount = 8
 
 func (c *rules4) advanceCases() {
-	c.advanceBucket()
+	c.advancePool()
 	c.endOverdueCases()
 	if len(c.pools) > 0 {
 		c.admitTotalLosses()
@@ -92,7 +92,7 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 	if c.convertToBillionths(2*count*uint64(c.parameters.JurySize)) <= c.getAvailable(0)/ampleJuryCount {
 		count *= 2
 	}
-	count = min(count, (c.getCapacity()*maxJuryPercent/100+waiting.FundedMessages)/uint64(c.parameters.JurySize))
+	count = min(count, c.getCapacity()*maxJuryPercent/100/uint64(c.parameters.JurySize))
 	// An outage that a sentinel calls total may be one period of several, unless it is a silence. A small budget confirms no other.
 	if hint := waiting.SamplingHint; hint.GetIsMostlyDown() && (hint.IsSilent || count < rules.CountingSeatMessages/2) {
 		return rules.LeastCountingSeatMessages // A sample that gets nothing costs no more on a fast stream.
@@ -171,29 +171,25 @@ func (c *rules4) admitRequest(request panelRequest, reserve uint64) bool {
 	if request.isCounting && !c.admitCountingJury(request, reserve) || !request.isCounting && !c.admitPanel(request, reserve) {
 		return false
 	}
-	GetCurrentPanel(waiting).CountsFromMs = c.getCountingStartMs(waiting)
+	panel := GetCurrentPanel(waiting)
+	panel.CountsFromMs = c.getCountingStartMs(waiting)
+	c.reserveMessages(panel, uint64(panel.SeatMessageBudget+voteMessages)*uint64(c.getSeatCount(panel.Kind)))
 	waiting.PriorDowntime = c.listDowntime(protocol.RelayID(waiting.AccusedId))
 	return true
 }
 
-// admitCountingJury gives the jury its whole budget or nothing, because a part would not tell 10% from 1%. The case's own
-// funds pay first. The least jury costs at most half of the bucket, and after a panel has seen the fault it never waits, so that even a
+// admitCountingJury gives the jury its whole budget or nothing, because a part would not tell 10% from 1%. The least
+// jury needs at most half of the bucket, and after a panel has seen the fault it never waits, so that even a
 // network without traffic ejects a relay that serves nobody.
 func (c *rules4) admitCountingJury(request panelRequest, reserve uint64) bool {
 	waiting, available := request.waiting, c.getAvailable(reserve)
-	messageCount := (request.seatMessages + voteMessages) * uint64(c.parameters.JurySize)
-	fundedCount := min(messageCount, waiting.FundedMessages)
-	cost := min(wholeBucket/2, c.convertToBillionths(messageCount-fundedCount))
+	cost := min(wholeBucket/2, c.convertToBillionths((request.seatMessages+voteMessages)*uint64(c.parameters.JurySize)))
 	if cost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages) {
 		return false
 	}
-	cost, waiting.FundedMessages = min(cost, available), waiting.FundedMessages-fundedCount
 	waiting.NextPanelKind, waiting.SamplingHint = request.kind, cmp.Or(waiting.SamplingHint, &apiv1.SamplingHint{IsTotal: true})
 	panel := c.orderPanel(waiting, request.class, uint32(request.seatMessages))
-	if panel.Task, panel.ReservedBillionths = taskSample, cost; fundedCount > 0 {
-		panel.ReservedBillionths = min(wholeBucket, cost+c.convertToBillionths(fundedCount))
-	}
-	c.budget.SpentBillionths += cost
+	panel.Task, panel.ReservedBillionths = taskSample, cost
 	return true
 }
 
@@ -210,10 +206,4 @@ func (c *rules4) getFollowUpReserve() (reserve uint64) {
 		}
 	}
 	return reserve
-}
-
-// releaseFunds moves the case's funds into the bucket. What that cannot hold returns to the sentinels.
-func (c *rules4) releaseFunds(openCase *apiv1.Case) {
-	c.refillBucket(c.convertToBillionths(openCase.FundedMessages))
-	openCase.FundedMessages = 0
 }

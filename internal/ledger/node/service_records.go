@@ -127,6 +127,12 @@ func newAmbiguousNameError(firstID, secondID uint32, name string) error {
 	return newError(connect.CodeInvalidArgument, "streams %d and %d of different sponsors are both named %q; name the sponsor or use the ID", firstID, secondID, name)
 }
 
+func (s *service) GetAuditAllowance(ctx context.Context, request *apiv1.GetAuditAllowanceRequest) (*apiv1.AuditAllowance, error) {
+	return queryState(ctx, s, func(ledger *state.State) (*apiv1.AuditAllowance, error) {
+		return requireFound(ledger.GetAuditAllowance(protocol.SponsorID(request.SponsorId)), "sponsor %d", request.SponsorId)
+	})
+}
+
 func (s *service) GetAuditTarget(ctx context.Context, request *apiv1.GetAuditTargetRequest) (*apiv1.AuditTarget, error) {
 	return queryState(ctx, s, func(ledger *state.State) (*apiv1.AuditTarget, error) {
 		return requireFound(ledger.GetAuditTarget(protocol.RelayID(request.RelayId)), "relay %d", request.RelayId)

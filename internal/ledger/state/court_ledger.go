@@ -51,6 +51,29 @@ func (l courtLedger) GetDeliveriesPerEpoch() uint64 { return l.state.totals.deli
 
 func (l courtLedger) GetSentinelDeliveriesPerEpoch() uint64 { return l.state.totals.sentinelDeliveries }
 
+func (l courtLedger) GetSponsorDeliveriesPerEpoch(sponsorID protocol.SponsorID) uint64 {
+	if owner := lookUp(l.state.sponsors, sponsorID); owner != nil {
+		return owner.deliveriesPerEpoch
+	}
+	return 0
+}
+
+func (l courtLedger) SumUnconfirmedDeliveries() (deliveries uint64) {
+	for _, reported := range l.state.streams.elements {
+		if reported.Record.MessagesPerEpoch == 0 {
+			continue
+		}
+		if rateMs, audienceMs := l.state.getConfirmationTimesMs(reported.Record); !l.state.isReportCurrent(min(rateMs, audienceMs)) {
+			deliveries += reported.getDeliveries()
+		}
+	}
+	// An issuer counts a subscriber that is cut off until its lease ends. The absent relays show sooner how many hosts are.
+	if totals := &l.state.totals; l.state.isSharedOutage() {
+		deliveries += uint64(protocol.Amount(totals.deliveriesPerEpoch-deliveries).Scale(uint64(min(totals.absentRelayCount, totals.activeRelayCount)), uint64(max(1, totals.activeRelayCount))))
+	}
+	return deliveries
+}
+
 func (l courtLedger) GetFastestRate(relayID protocol.RelayID) (messagesPerEpoch uint64) {
 	for _, assigned := range l.getRelay(relayID).assignments {
 		if served := lookUp(l.state.streams, assigned.streamID); served.getSubscriberCount(int(assigned.position)) > 0 {

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -58,7 +59,16 @@ func populateCourtNetwork(t require.TestingT, network *statetest.Network) *court
 		faults: map[protocol.RelayID]relayFault{}, observed: map[[2]uint64]*apiv1.DowntimePeriod{},
 	}
 	n.reportTraffic()
+	network.AfterRound = n.confirmTraffic
 	return n
+}
+
+// confirmTraffic sends the heartbeats without which rules 4 give the traffic no audit budget.
+func (n *courtNetwork) confirmTraffic() {
+	if n.GetRulesVersion() >= 4 && int64(n.GetTime())%(epochLength/genesis.ConfirmationsPerEpoch).Milliseconds() < n.GetParameters().RoundMs {
+		n.Submit(publisher, new(apiv1.ReportPublishRates))
+		n.Submit(service, new(apiv1.ReportAudiences))
+	}
 }
 
 func launchCourtNetwork(t *testing.T) *courtNetwork {

@@ -32,6 +32,7 @@ func applyDisturbance(t *rapid.T, n *courtNetwork) {
 	case 5:
 		before := writeSnapshot(t, n.Network)
 		n.Network = forkNetwork(t, n.Network)
+		n.AfterRound = n.confirmTraffic
 		require.Equal(t, before, writeSnapshot(t, n.Network))
 	default:
 		n.submitFlag(protocol.RelayID(rapid.IntRange(1, courtRelayCount).Draw(t, "flagger")), n.accusedID, apiv1.Charge(rapid.IntRange(1, 2).Draw(t, "charge")))

@@ -158,7 +158,7 @@ func TestRestrictedSentinelLeavesThePanelsTheirBudget(t *testing.T) {
 		n.MustSubmit(admin, &apiv1.AdmitSponsor{SponsorKey: sponsor.Public().Bytes(), Name: n.GetSponsor(1).Name, Restricted: true})
 		return unwatchedLimit
 	}
-	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+	requireLegacyCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
 		unwatchedLimit := restrictSponsor(n)
 		return n.GetStatus().AuditBudgetLimit == unwatchedLimit
 	})
@@ -298,6 +298,7 @@ func TestSponsorReportsAStoppedPublisherToEveryAuditor(t *testing.T) {
 		}
 		n.AdvanceRound()
 		require.EqualValues(t, 60_000, reportRate(0), "the publisher confirms its rate")
+		n.AfterRound = nil
 		n.AdvanceEpochs(2)
 		require.EqualValues(t, 60_000, reportRate(1), "only the publisher reports a rate")
 		isStopped := reportRate(0) == 0

@@ -267,7 +267,7 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 	if found == nil {
 		return nil
 	}
-	target := &apiv1.AuditTarget{Relay: newEndpoint(found), Streams: make([]*apiv1.AuditStream, len(found.assignments))}
+	target := &apiv1.AuditTarget{Relay: newEndpoint(found), Streams: make([]*apiv1.AuditStream, len(found.assignments)), IsExcused: found.Record.Absent && s.isSharedOutage()}
 	for index, assigned := range found.assignments {
 		audited := lookUp(s.streams, assigned.streamID)
 		record, owner := audited.Record, lookUp(s.sponsors, audited.Record.SponsorId)

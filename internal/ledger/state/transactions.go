@@ -156,6 +156,8 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return nil, s.withholdPay(signer, action.WithholdPay)
 	case *apiv1.TransactionBody_ReportDeliveryQuality:
 		return nil, s.reportDeliveryQuality(signer, action.ReportDeliveryQuality)
+	case *apiv1.TransactionBody_ChargeAuditBudget:
+		return nil, s.chargeAuditBudget(signer, action.ChargeAuditBudget)
 	}
 	return nil, transaction.Reject(transaction.Malformed, "body has no action")
 }

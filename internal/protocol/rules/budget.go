@@ -2,17 +2,20 @@ package rules
 
 import "slices"
 
-// The audit budget (P4). Every spender has a token bucket that reported deliveries refill. A share is what its bucket
-// lets it spend in any WindowEpochs, capacity included, in basis points of the deliveries of that time.
+// The shares of the audit (P4), in basis points of the deliveries. What they leave of AuditBasisPoints covers the messages
+// that are charged only after they were sent.
 const (
 	// AuditBasisPoints is the limit on all audit messages.
 	AuditBasisPoints = 100
-	// PanelBasisPoints is the default and the largest share of flags and panels, for deliveries that no sentinel watches.
+	// PanelBasisPoints is the default and the largest share of the ledger's budget, for deliveries that no sentinel watches.
 	PanelBasisPoints = 65
-	// SentinelPercent of the panels' share goes to the sentinel, for the deliveries that one watches.
+	// SentinelBasisPoints is what that budget gains, and the peers lose, for deliveries that a sentinel watches.
+	SentinelBasisPoints = 26
+	// SentinelPercent of the panels' share goes to the sentinel under rules 2 and 3, for the deliveries that one watches.
 	SentinelPercent = 50
 )
 
+// The token bucket of rules 2 and 3.
 const (
 	// CapacitiesPerWindow is what a bucket gives out in WindowEpochs: its capacity, and as much again as the refill.
 	CapacitiesPerWindow = 2
@@ -26,7 +29,7 @@ const (
 // In any interval of up to WindowEpochs the bucket gives out at most its capacity and that interval's refill. An ordinary
 // bucket has the same bound, but gives out its capacity only once. This one does so in every window, and unlike a
 // sliding window it keeps its refill after any spending.
-func EndBucketTick[Amount uint64 | float64](spent Amount, minimums []Amount) (Amount, []Amount) {
+func EndBucketTick(spent uint64, minimums []uint64) (uint64, []uint64) {
 	if len(minimums) >= BucketTicksPerWindow {
 		expired := slices.Min(minimums)
 		spent, minimums = spent-expired, slices.Delete(minimums, 0, 1)

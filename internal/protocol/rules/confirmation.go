@@ -13,8 +13,6 @@ const (
 	CountingSeatMessages = 700
 	// LeastCountingSeatMessages pays for the misses that confirm a total loss.
 	LeastCountingSeatMessages = 48
-	// MaxFundedMessages is the most that one accusation adds to the budget of the panels: the reservation of a jury.
-	MaxFundedMessages = 21 * CountingSeatMessages
 	// MinSharedOutageRelays keeps one large relay and one dropper from excusing each other in a small network.
 	MinSharedOutageRelays = 3
 )

@@ -9,6 +9,17 @@ func (s selection) getAuditShare() float64 {
 	return divide(s.sumSeries(record.SeriesAuditMessages), s.sumSeries(record.SeriesDeliveries), 0)
 }
 
+// getFundedAuditShare takes a window of three epochs. As P4 allows after a fall in load, it divides by the deliveries of
+// the window that starts an epoch earlier, or at the start of the run, if those are more.
+func (s selection) getFundedAuditShare() float64 {
+	if len(s.indexes) == 0 {
+		return 0
+	}
+	start := max(0, s.run.plan.Buckets.List[s.indexes[0]].Start-s.run.plan.GetEpochLength())
+	funding := s.run.selectOverlapping(workload.Interval{Start: start, End: start + s.run.getPromiseWindow()})
+	return divide(s.sumSeries(record.SeriesAuditMessages), max(s.sumSeries(record.SeriesDeliveries), funding.sumSeries(record.SeriesDeliveries)), 0)
+}
+
 // measureAudit divides by the deliveries of the time that was really run, also when that is under three epochs.
 func (r *run) measureAudit(report *Report) {
 	promised := r.selectBuckets(r.isPromised)
@@ -32,7 +43,7 @@ func (r *run) checkAuditTraffic(violations, unjudged findings) {
 	for _, window := range r.listWindows(workload.Interval{End: r.plan.GetDuration()}) {
 		coverage := min(1, window.sumDuration().Seconds()/r.getPromiseWindow().Seconds())
 		hasWholeWindow = hasWholeWindow || coverage == 1
-		worstShare = max(worstShare, coverage*window.getAuditShare())
+		worstShare = max(worstShare, coverage*window.getFundedAuditShare())
 	}
 	if worstShare >= maxAuditShare {
 		violations.addFinding("P4: audit messages reached %.3f%% of the deliveries of three epochs", 100*worstShare)

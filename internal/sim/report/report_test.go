@@ -177,6 +177,25 @@ func TestEachViolationIsFound(t *testing.T) {
 	}
 }
 
+func TestAuditTrafficAfterAFallInLoadCountsTheEpochThatFundedIt(t *testing.T) {
+	// The deliveries end with the first epoch, which has 20,000. Of that time no window but the first has any.
+	judgeLateMessages := func(messageCount int) []string {
+		fallen := newResult(t)
+		for _, partial := range []*record.Partial{fallen.coordinator, fallen.worker} {
+			for index, bucket := range fallen.plan.Buckets.List {
+				if partial.Measurements.AddAuditMessages(record.AuditProbe, index, -5); bucket.Start >= fallen.plan.GetEpochLength() {
+					partial.Measurements.AddToSeries(record.SeriesDeliveries, index, -1000)
+				}
+			}
+		}
+		index, _ := fallen.plan.Buckets.FindIndex(fallen.plan.GetEpochLength())
+		fallen.worker.Measurements.AddAuditMessages(record.AuditProbe, index, messageCount)
+		return fallen.judge(t).Violations
+	}
+	require.Empty(t, judgeLateMessages(190))
+	require.Equal(t, []string{"P4: audit messages reached 1.050% of the deliveries of three epochs"}, judgeLateMessages(210))
+}
+
 func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 	for _, test := range []struct {
 		table                string

@@ -62,5 +62,5 @@ func (c *coordinator) countAuditTransactions(path string) error {
 
 func isAuditAction(body *apiv1.TransactionBody) bool {
 	return body.GetFlagRelay() != nil || body.GetCastVote() != nil || body.GetSubmitSentinelRecord() != nil ||
-		body.GetWithholdPay() != nil || body.GetReportDeliveryQuality() != nil
+		body.GetWithholdPay() != nil || body.GetReportDeliveryQuality() != nil || body.GetChargeAuditBudget() != nil
 }

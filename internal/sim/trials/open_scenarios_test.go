@@ -64,8 +64,8 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 
 func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
 	t.Parallel()
-	err := checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), maxScenarioSeeds, 0)
-	expectedfailure.Require(t, "peers-flag-dropper-late", err, `"random 10%" missed its outcome`)
+	err := checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), 1000, 0) // About one run in a hundred shows it.
+	expectedfailure.Require(t, "peers-flag-dropper-late", err, "missed its outcome")
 }
 
 func TestDemoWithoutASentinelMissesAtMostOnePercent(t *testing.T) {

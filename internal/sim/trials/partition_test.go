@@ -1,7 +1,6 @@
 package trials
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {
@@ -31,9 +29,6 @@ func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {
 	for _, dropper := range result.Droppers {
 		require.True(t, isEjectedWithin(dropper, window), "relay %d: %q", dropper.RelayID, dropper.History)
 	}
-	var violation error
-	if auditShare, _ := result.GetAuditShares(window); auditShare >= maxAuditShare {
-		violation = fmt.Errorf("audit messages were %.2f%% of the deliveries of three epochs, expected under 1%%", 100*auditShare)
-	}
-	expectedfailure.Require(t, "partition-keeps-audit-budget", violation, `audit messages were 1\.\d+%`)
+	auditShare, _ := result.GetAuditShares(window)
+	require.Less(t, auditShare, maxAuditShare)
 }

@@ -37,6 +37,7 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 		if tick-confirmedTick >= traffic.ConfirmationTicks && i.submitReport(submitContext, nil) == nil {
 			confirmedTick = tick
 		}
+		i.chargeReceipts(submitContext)
 		cancel()
 	}
 }

@@ -3,6 +3,7 @@ package issuer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -10,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // budgetID names a relay's budget as a stream peer or, with a case, that of its seats on one panel.
@@ -39,6 +41,8 @@ type budgetTable struct {
 	sentinels sentinelCheck
 	// keeperFailures maps the address of another issuer to the time.Time of its last failure.
 	keeperFailures sync.Map
+	// unchargedReceipts counts the calls with a withholding receipt that the ledger's audit budget has not paid for.
+	unchargedReceipts atomic.Uint64
 }
 
 func newBudgetTable() *budgetTable {
@@ -64,6 +68,16 @@ func (t *budgetTable) chargeTicket(budget auditBudget, price float64, now protoc
 	}
 	t.usages.Add(budget.budgetID, budgetUsage{spent.messageCount + price, now})
 	return true
+}
+
+// chargeReceipts leaves the count to a later tick if the ledger does not answer.
+func (i *Issuer) chargeReceipts(ctx context.Context) {
+	receiptCount := i.budgets.unchargedReceipts.Load()
+	if charge := audit.NewReceiptCharge(receiptCount); charge != nil {
+		if _, err := i.config.Ledger.Submit(ctx, i.config.ServiceKey, transaction.NewBody(charge)); err == nil {
+			i.budgets.unchargedReceipts.Add(-receiptCount)
+		}
+	}
 }
 
 // getTicketPrice returns the audit messages that a ticket of stream with batchLimit is charged.

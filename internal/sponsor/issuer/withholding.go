@@ -38,6 +38,7 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 		i.events.waitUntilConfirmed(waitContext)
 	}
 	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.SubmitReceipt, func() (*apiv1.SubmitReceiptResponse, error) {
+		i.budgets.unchargedReceipts.Add(1 + uint64(request.GetHopCount()))
 		err := i.storeReceipt(receipt, subscriber, route)
 		if errors.Is(err, audience.ErrUnknownSubscriber) || errors.Is(err, claims.ErrLoading) { // The subscriber renews its ticket and retries.
 			return nil, connect.NewError(connect.CodeUnavailable, err)

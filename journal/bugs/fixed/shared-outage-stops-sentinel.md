@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent test of an attempt at [partition-keeps-audit-budget](../partition-keeps-audit-budget.md), on real processes.
+**Found by** an independent test of an attempt at [partition-keeps-audit-budget](partition-keeps-audit-budget.md), on real processes.
 
 **Promise.** A relay that drops at least 10% is ejected within three epochs.
 

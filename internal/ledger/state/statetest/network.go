@@ -60,6 +60,8 @@ type Network struct {
 	*state.State
 	// Silent holds the relays that AdvanceRound leaves out of its presence report.
 	Silent map[protocol.RelayID]bool
+	// AfterRound, when set, ends each AdvanceRound.
+	AfterRound func()
 	// Observe, if set, receives the outcome of each entry.
 	Observe func(state.Outcome)
 	// Events holds every event so far.
@@ -172,6 +174,9 @@ func (n *Network) AdvanceRound() {
 	}
 	n.SealAndReveal(now)
 	n.ReportPresence()
+	if n.AfterRound != nil {
+		n.AfterRound()
+	}
 }
 
 // ReportPresence reports every relay that is not in Silent.

@@ -85,12 +85,16 @@ func (w *world) announceRestart(member *relay) {
 // updateAuditors gives the sentinels their budget on each report tick. Each peer gets its own four times an epoch,
 // which saves time.
 func (w *world) updateAuditors(tick int) {
+	if charge := audit.NewReceiptCharge(w.unchargedReceiptCount); charge != nil {
+		w.unchargedReceiptCount = 0
+		w.submitAuditTransaction(w.sponsorKey, SpenderWithholding, transaction.NewBody(charge))
+	}
 	watched := audit.NetworkUpdated{Status: w.ledger.GetStatus()}
 	for _, member := range w.relaysByID[1:] {
 		deliveries := uint64(member.getLoad().deliveriesPerEpoch)
 		own := audit.NetworkUpdated{Status: watched.Status, UnwatchedDeliveries: deliveries}
 		if len(w.sentinels) > 0 && len(member.positions) > 0 {
-			watched.WatchedDeliveries, watched.Positions = watched.WatchedDeliveries+deliveries, append(watched.Positions, audit.Position{Relay: member.id})
+			watched.Positions = append(watched.Positions, audit.Position{Relay: member.id})
 			own.WatchedDeliveries, own.UnwatchedDeliveries = deliveries, 0
 		}
 		if member.peer != nil && (tick == 1 || (tick+int(member.id))%(traffic.TicksPerEpoch/4) == 0) {
@@ -105,7 +109,7 @@ func (w *world) updateAuditors(tick int) {
 	}
 	for _, sentinel := range w.sentinels {
 		w.stepAuditor(sentinel, audit.NetworkUpdated{
-			Status: watched.Status, WatchedDeliveries: watched.WatchedDeliveries / uint64(len(w.sentinels)),
+			Status:    watched.Status,
 			Positions: slices.DeleteFunc(slices.Clone(watched.Positions), func(listed audit.Position) bool { return w.getSentinel(listed.Relay) != sentinel }),
 		})
 	}
@@ -189,6 +193,8 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 		w.countAudit(SpenderForwarding, 2, receiptSize)
 		sentinel := w.getSentinel(protocol.RelayID(action.Receipt.RelayId))
 		w.scheduleAfter(w.roundTrip/2, func() { w.stepAuditor(sentinel, audit.LossReported{Receipt: action.Receipt}) })
+	case audit.SettleBudget:
+		w.settleBudget(caller, action)
 	case audit.Submit:
 		switch w.recordAccusation(action.Body); {
 		case caller.handleBody != nil:
@@ -199,6 +205,15 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 			w.submitAuditTransaction(caller.host.nodeKey, caller.spender, action.Body)
 		}
 	}
+}
+
+func (w *world) settleBudget(caller *auditor, request audit.SettleBudget) {
+	if request.Charge != nil {
+		w.submitAuditTransaction(w.sponsorKey, caller.spender, transaction.NewBody(request.Charge))
+	}
+	w.scheduleAfter(w.getCommitDelay()+w.roundTrip, func() {
+		w.stepAuditor(caller, audit.NewBudgetSettled(request, w.ledger.GetAuditAllowance(sponsorID), len(w.sentinels)))
+	})
 }
 
 // attemptHandshake fails only for a relay whose process is down. A dropper refuses after the handshake.

@@ -48,7 +48,11 @@ func (w *world) setMinorityDown(isDown bool) {
 // isInMinority takes the index of a relay or of a stream. It is false while there is no partition.
 func (w *world) isInMinority(index int) bool {
 	sites := w.partition.minoritySites
-	return len(sites) > 0 && slices.Contains(sites, w.scenario.Network.SelectSite(math.Mod(float64(index)*math.Phi, 1)))
+	return len(sites) > 0 && slices.Contains(sites, w.getSite(index))
+}
+
+func (w *world) getSite(index int) int {
+	return w.scenario.Network.SelectSite(math.Mod(float64(index)*math.Phi, 1))
 }
 
 // isPublisherInMinority is false while there is no partition.

@@ -134,6 +134,7 @@ func (w *world) sendWithholdingReceipt(held *position, loss ticket.EpochLoss, ep
 		return
 	}
 	w.countAudit(SpenderWithholding, 2, receiptSize)
+	w.unchargedReceiptCount++
 	receipt.RelayId, receipt.Epoch, receipt.DurationMs = uint32(held.relay.id), uint64(epochIndex+1), duration.Milliseconds()
 	// Each account has one subscription.
 	w.receipts.AddReceipt(withholding.Subscription{

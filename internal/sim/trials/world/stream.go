@@ -9,6 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
@@ -74,7 +75,7 @@ func (w *world) createStreams() {
 			w.drawPosition(created).subscriberCount++
 		}
 		settings := &apiv1.StreamSettings{
-			Name: planned.GetName(), PublisherKey: w.sponsorKey.Bytes(), RelayCount: uint32(planned.RelayCount),
+			Name: planned.GetName(), PublisherKey: w.getPublisherKey(w.getSite(index + 1)).Bytes(), RelayCount: uint32(planned.RelayCount),
 			PayPerEpoch: uint64(planned.Tier.PayPerEpoch), DeadlineMs: planned.Tier.DeadlineS.Duration().Milliseconds(),
 			ExpectedDeliveriesPerEpoch: uint64(planned.GetDeliveriesPerS() * w.epochLength.Seconds()),
 		}
@@ -133,22 +134,20 @@ func (w *world) startTrafficReports() {
 	interval, tick := traffic.GetTickInterval(w.epochLength), 0
 	w.scheduleEvery(w.now+interval, interval, func() {
 		tick++
-		var due []*stream
+		dueBySite := make([][]*stream, max(1, len(w.scenario.Network.SiteShares)))
 		for index := range w.streams {
 			reported := &w.streams[index]
 			oldestCount := &reported.countsByTick[tick%traffic.TicksPerEpoch]
 			rate := (reported.messageCount - *oldestCount) * traffic.TicksPerEpoch / uint64(min(tick, traffic.TicksPerEpoch))
 			if *oldestCount = reported.messageCount; traffic.IsReportDue(tick, reported.reportedRate, rate) && !w.isPublisherInMinority(reported) {
-				reported.reportedRate, due = rate, append(due, reported)
+				site := w.getSite(int(reported.id))
+				reported.reportedRate, dueBySite[site] = rate, append(dueBySite[site], reported)
 			}
 		}
-		for batch := range slices.Chunk(due, traffic.MaxReportSize) {
-			report := new(apiv1.ReportPublishRates)
-			for _, reported := range batch {
-				report.StreamIds, report.MessagesPerEpoch = append(report.StreamIds, uint32(reported.id)), append(report.MessagesPerEpoch, reported.reportedRate)
-			}
-			w.scheduleAfter(w.getCommitDelay(), func() { w.applyRequired(w.sponsorKey, transaction.NewBody(report)) })
+		for site, due := range dueBySite {
+			w.reportRates(site, due)
 		}
+		w.submitTransaction(w.sponsorKey, transaction.NewBody(new(apiv1.ReportAudiences)))
 		w.scheduleAfter(w.getCommitDelay(), func() {
 			for _, member := range w.relays {
 				member.target, member.load = nil, relayLoad{}
@@ -156,6 +155,24 @@ func (w *world) startTrafficReports() {
 			w.updateAuditors(tick)
 		})
 	})
+}
+
+// getPublisherKey returns the key that publishes all streams of a site.
+func (*world) getPublisherKey(site int) identity.PublicKey { return deriveKey("publisher", site) }
+
+// reportRates sends a site's new rates, and confirms the others.
+func (w *world) reportRates(site int, due []*stream) {
+	if slices.Contains(w.partition.minoritySites, site) {
+		return
+	}
+	for batch := range slices.Chunk(due, traffic.MaxReportSize) {
+		report := new(apiv1.ReportPublishRates)
+		for _, reported := range batch {
+			report.StreamIds, report.MessagesPerEpoch = append(report.StreamIds, uint32(reported.id)), append(report.MessagesPerEpoch, reported.reportedRate)
+		}
+		w.scheduleAfter(w.getCommitDelay(), func() { w.applyRequired(w.getPublisherKey(site), transaction.NewBody(report)) })
+	}
+	w.submitTransaction(w.getPublisherKey(site), transaction.NewBody(new(apiv1.ReportPublishRates)))
 }
 
 // followRoutes copies the assignments of the streams whose route changed.

@@ -71,6 +71,8 @@ type world struct {
 	streams    []stream
 	// sentinels holds the shards, and is empty when the sponsor runs no sentinel.
 	sentinels []*auditor
+	// unchargedReceiptCount is the withholding receipts since the last ChargeAuditBudget of the issuer.
+	unchargedReceiptCount uint64
 	// batchesUntilLoss counts down to the next batch that a relay without a policy loses for one subscriber.
 	batchesUntilLoss float64
 	// partition is the zero value while there is none.
