@@ -119,15 +119,13 @@ known-bugs: build
 	@test/reproductions/run $(BUGS)
 
 # Real processes under faults; see docs/robustness.md. ROBUSTNESS_FLAGS passes options, such as --seed 7 --faults 400.
-robustness: build out/first-release/streamjury out/second-release/streamjury
+robustness: build $(foreach commit,07b094b a889453 befb9ec,out/releases/$(commit)/streamjury)
 	go run ./test/robustness/clockoverlay out/clock
 	go build -trimpath -overlay out/clock/overlay.json -o out/clock/ ./cmd/streamjury
-	go run ./test/robustness --old-binary out/first-release/streamjury --clock-binary out/clock/streamjury $(ROBUSTNESS_FLAGS)
+	go run ./test/robustness --clock-binary out/clock/streamjury $(ROBUSTNESS_FLAGS)
 
-out/first-release/streamjury: RELEASE = 07b094b
-out/second-release/streamjury: RELEASE = a889453
-out/first-release/streamjury out/second-release/streamjury:
-	source=$$(mktemp -d) && git archive $(RELEASE) | tar -x -C $$source && \
+out/releases/%/streamjury:
+	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && \
 		go -C $$source build -trimpath -buildvcs=false -o $(CURDIR)/$@ ./cmd/streamjury && rm -r $$source
 
 # Plants each bug of mutation_test.go with a build overlay, and requires the history checker to catch it.

@@ -84,4 +84,15 @@ The other runs used scripts outside the repository, which drive only the command
 | `repair` compares the CRC-32 of the plain byte or block, also in compressed segments | As strict |
 | A replaced key's future run is 30 s ahead instead of a year; publishers that start without the ledger confirm nothing | Follows the new protocol |
 
+### Restored since
+
+| Check | Now | Other options |
+|---|---|---|
+| `gaps` at a restart | Excused only if no node answered a recorded query for 1.5 s between the process's start and its first delivery | A list of the fault kinds that can stop a majority would excuse overlapping faults that do not, and miss a slow election |
+| `gaps` after a restore | The line before the gap was written within 40 s of the ledger's running time after it | The gap's own time says nothing for a subscriber that resumes later |
+| `sightings` | Each share against the evidence that is new for that relay and stream; carried and reported service against the records; each stop on its own | The sum since the launch let a relay that joined late be paid for any time |
+| `ejections` | [Both confirmations are recounted](ledger-simulation.md#two-planted-bugs-that-the-seeds-missed); rules 4 are detected by a settlement | |
+| `unobserved_time` | Under rules 4 a round must be late by over a slot, whatever else fails | |
+| Scenarios | `third_upgrade` starts from befb9ec, and its relays get no excuse for missing sightings | |
+
 The judges in internal/sim/report and the files in scenarios had not changed. Until 6e90eaac, 245 tests were deleted or renamed, mostly with their mechanisms. Only their names were read.

@@ -20,17 +20,16 @@ import (
 
 // A full run has at least the default size, and every scenario and episode.
 const (
-	defaultFaultCount   = 320
-	defaultNetworkCount = 4
+	defaultFaultCount   = 400
+	defaultNetworkCount = 5
 )
 
 func main() {
 	base := options{hasIsolatedFaults: true}
 	flag.StringVar(&base.binary, "binary", "bin/streamjury", "the program under test")
-	flag.StringVar(&base.oldBinary, "old-binary", "out/first-release/streamjury", "the first release, from which the scenario upgrade starts")
-	flag.StringVar(&base.secondBinary, "second-binary", "out/second-release/streamjury", "the second release, from which the scenario second_upgrade starts")
+	flag.StringVar(&base.releaseDirectory, "releases", "out/releases", "directory with a COMMIT/streamjury for each release that a scenario upgrades")
 	flag.StringVar(&base.clockBinary, "clock-binary", "out/clock/streamjury", "the program under test, built with the overlay of command clockoverlay")
-	flag.StringVar((*string)(&base.scenario), "scenario", "", "plain, growth, upgrade or second_upgrade; by default the seed modulo 4 selects one")
+	flag.StringVar((*string)(&base.scenario), "scenario", "", fmt.Sprintf("one of %v; by default the seed selects one", allScenarios))
 	flag.Uint64Var(&base.seed, "seed", 0, "seed of the first network; each further network adds 1; 0 selects a random seed")
 	flag.DurationVar(&base.epoch, "epoch", 10*time.Second, "length of an epoch")
 	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is "+formatEpisodeNames())
@@ -72,7 +71,7 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return err
 	}
-	for _, path := range []*string{&base.binary, &base.oldBinary, &base.secondBinary, &base.clockBinary, &outputDirectory} {
+	for _, path := range []*string{&base.binary, &base.releaseDirectory, &base.clockBinary, &outputDirectory} {
 		absolutePath, err := filepath.Abs(*path)
 		if _, statErr := os.Stat(*path); err != nil || statErr != nil {
 			return fmt.Errorf("%w; `make robustness` builds the binaries", errors.Join(err, statErr))

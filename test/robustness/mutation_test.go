@@ -84,6 +84,11 @@ var mutations = []struct {
 		episodeNames: "outage", expectedCheck: "unobserved_time",
 	},
 	{
+		name: "a sighting covers three earlier slots", path: "state/pay/evidence/sightings.go",
+		original: "Widen(startMs-1, endMs+1)", replacement: "Widen(startMs-2*s.intervalMs-1, endMs+1)",
+		episodeNames: "pause", expectedCheck: "sightings",
+	},
+	{
 		name: "a closed stream keeps its deposit", path: "state/settlement.go",
 		original: "s.refundClosedStreams()", replacement: "",
 		episodeNames: "pause", faultCount: 20, expectedCheck: "refunds",

@@ -29,16 +29,16 @@ const (
 
 type options struct {
 	binary, directory string
-	// oldBinary and secondBinary are the first two releases. clockBinary is binary with the overlay of command clockoverlay.
-	oldBinary, secondBinary, clockBinary string
-	scenario                             scenario
-	seed                                 uint64
-	faultCount                           int
-	epoch                                time.Duration
-	episodeNames                         string
-	fillerMiB                            int
-	rateFactor                           float64
-	progress                             io.Writer
+	// clockBinary is binary with the overlay of command clockoverlay.
+	releaseDirectory, clockBinary string
+	scenario                      scenario
+	seed                          uint64
+	faultCount                    int
+	epoch                         time.Duration
+	episodeNames                  string
+	fillerMiB                     int
+	rateFactor                    float64
+	progress                      io.Writer
 	// hasIsolatedFaults adds ten epochs with one fault at a time, and a check that needs claims to arrive in time.
 	hasIsolatedFaults bool
 }

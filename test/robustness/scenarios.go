@@ -15,11 +15,11 @@ import (
 type scenario string
 
 const (
-	scenarioPlain   scenario = "plain"
-	scenarioGrowth  scenario = "growth"
-	scenarioUpgrade scenario = "upgrade"
-	// scenarioSecondUpgrade starts from the second release.
+	scenarioPlain         scenario = "plain"
+	scenarioGrowth        scenario = "growth"
+	scenarioUpgrade       scenario = "upgrade"
 	scenarioSecondUpgrade scenario = "second_upgrade"
+	scenarioThirdUpgrade  scenario = "third_upgrade"
 
 	founderCount = 3
 	maxNodeCount = 7
@@ -27,7 +27,10 @@ const (
 	upgradeEpochCount = 12
 )
 
-var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioSecondUpgrade}
+var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioSecondUpgrade, scenarioThirdUpgrade}
+
+// initialReleases holds the commit from which each upgrade starts.
+var initialReleases = map[scenario]string{scenarioUpgrade: "07b094b", scenarioSecondUpgrade: "a889453", scenarioThirdUpgrade: "befb9ec"}
 
 // growLedger grows three founders to seven members, wipes the founders, rolls them back to the time when they were the
 // whole ledger, and removes two members.
@@ -120,9 +123,10 @@ func (r *run) upgradeDataPath(ctx context.Context) error {
 			_, errs[index] = r.restartRelay(ctx, relay, 0, cluster.DiskIntact)
 			restart := end()
 			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: restart, RelayID: relay.id, IsRestart: true})
-			// The first two releases send their keepalives to one node, which is no sighting.
-			unseen := history.Interval{Start: r.activationStart, End: restart.Start}
-			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: unseen, RelayID: relay.id, IsRestart: true, IsRunning: true})
+			if r.scenario != scenarioThirdUpgrade { // The first two releases send their keepalives to one node, which is no sighting.
+				unseen := history.Interval{Start: r.activationStart, End: restart.Start}
+				appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: unseen, RelayID: relay.id, IsRestart: true, IsRunning: true})
+			}
 		})
 	}
 	group.Wait()

@@ -43,7 +43,7 @@ type relayNode struct {
 // startNetwork starts the ledger, the relays and the sponsor's daemon as the guides describe.
 func (r *run) startNetwork(ctx context.Context) error {
 	r.history = history.History{
-		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: r.scenario == scenarioUpgrade || r.scenario == scenarioSecondUpgrade, DeadRelayID: deadRelayID,
+		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: initialReleases[r.scenario] != "", DeadRelayID: deadRelayID,
 		InitialValues: map[int][]uint64{}, InitialStakes: map[uint32]uint64{},
 	}
 	r.hasRules2.Store(r.scenario != scenarioUpgrade)
@@ -179,14 +179,10 @@ func (r *run) submitSetupTransaction(ctx context.Context, signer client.PrivateK
 
 // selectInitialBinary returns the old release of an upgrade scenario, and otherwise binary.
 func (r *run) selectInitialBinary(binary string) string {
-	switch r.scenario {
-	case scenarioUpgrade:
-		return r.oldBinary
-	case scenarioSecondUpgrade:
-		return r.secondBinary
-	default:
-		return binary
+	if commit := initialReleases[r.scenario]; commit != "" {
+		return filepath.Join(r.releaseDirectory, commit, "streamjury")
 	}
+	return binary
 }
 
 // runLedgerCommand runs a command that the guides promise to succeed.

@@ -27,6 +27,8 @@ type Record struct {
 	// Sightings is the report of member MemberID.
 	Sightings *apiv1.Sightings
 	MemberID  uint64
+	// Service holds the records of a publisher's ReportService.
+	Service []*apiv1.ServiceRecord
 	// ClosedStreamID is 0 unless the transaction is a CloseStream.
 	ClosedStreamID uint32
 }
@@ -82,7 +84,7 @@ func parseRecord(encoded []byte) (Record, error) {
 	err := errors.Join(proto.Unmarshal(encoded, &stored), proto.Unmarshal(stored.GetEntry(), &entry),
 		proto.Unmarshal(stored.GetOutcome(), &outcome), proto.Unmarshal(entry.GetTransaction().GetBody(), &body))
 	record := Record{Code: outcome.GetResult().GetRejectionCode(), TopUp: body.GetTopUpStream(), Events: outcome.GetEvents(), SealTimeMs: entry.GetSealRound().GetTimeMs()}
-	record.ClosedStreamID = body.GetCloseStream().GetStreamId()
+	record.ClosedStreamID, record.Service = body.GetCloseStream().GetStreamId(), body.GetReportService().GetRecords()
 	if attested := entry.GetSightings(); attested != nil {
 		record.Sightings, record.MemberID = new(apiv1.Sightings), attested.GetMemberId()
 		err = errors.Join(err, proto.Unmarshal(attested.GetBody(), record.Sightings))

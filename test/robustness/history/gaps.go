@@ -7,8 +7,14 @@ import (
 	"time"
 )
 
-// closureTimeout is how long a subscriber waits for the end of a closed stream's last run.
-const closureTimeout = 10 * time.Second
+const (
+	// closureTimeout is how long a subscriber waits for the end of a closed stream's last run.
+	closureTimeout = 10 * time.Second
+	// minLedgerOutage is the 2 s for which a starting publisher waits for the ledger, less the time to connect.
+	minLedgerOutage = 1500 * time.Millisecond
+	// restoreDetectionTime is a publisher's interval between reads of its run log, and the timeouts of a read and a registration.
+	restoreDetectionTime = 40 * time.Second
+)
 
 // issuerFaultKinds restart the sponsor's daemon, which then has a closed stream's last run only from the ledger.
 var issuerFaultKinds = []string{"sponsor daemon kill", "service key rotation", "token secret rotation"}
@@ -17,14 +23,15 @@ var issuerFaultKinds = []string{"sponsor daemon kill", "service key rotation", "
 // permitted, and only where the ledger could not know how a run ended. No fault of a relay permits one.
 func checkGaps(h *History, report reportFunc) {
 	for index, subscription := range h.Subscriptions {
-		restoreCount := 0
+		restores := slices.DeleteFunc(slices.Clone(h.Faults), func(fault Fault) bool { return !strings.HasPrefix(fault.Kind, "ledger restore") })
 		for gapIndex, gap := range subscription.Gaps {
+			restoreIndex := slices.IndexFunc(restores, func(restore Fault) bool { return h.spansRestore(subscription, gap, restore.Interval) })
 			switch {
 			case slices.ContainsFunc(subscription.Gaps[:gapIndex], func(earlier Gap) bool { earlier.At = gap.At; return earlier == gap }):
 				report("subscription %d of %s got the gap %+v twice between two deliveries", index, subscription.Stream, gap)
 			case gap.IsUncertain && (h.spansUnknownEnd(subscription, gap) || h.isUnknownClosure(subscription.Stream, gap)):
-			case gap.IsUncertain && restoreCount < h.countRestores(gap.At):
-				restoreCount++
+			case gap.IsUncertain && restoreIndex >= 0:
+				restores = slices.Delete(restores, restoreIndex, restoreIndex+1)
 			default:
 				report("subscription %d of %s got the gap %+v after %+v", index, subscription.Stream, gap, subscription.findDeliveryBefore(gap))
 			}
@@ -62,26 +69,54 @@ func (h *History) spansUnknownEnd(subscription *Subscription, gap Gap) bool {
 	return false
 }
 
-// mayBeProvisional reports whether the ledger may have missed the start of run.
+// mayBeProvisional reports whether the ledger was down between the start of run's process and its first delivery.
 func (h *History) mayBeProvisional(run *PublisherRun) bool {
-	return h.hasFault(h.getHandoverPeriod(run), isLedgerFault)
+	return h.sumLedgerDowntime(Interval{run.Handover.End, h.getHandoverPeriod(run).End}) > 0
+}
+
+// sumLedgerDowntime returns the time in period in which no node answered a query for at least minLedgerOutage. Clients query each
+// node about 100 times a second, so a fault of a minority counts only while it stops the majority.
+func (h *History) sumLedgerDowntime(period Interval) (downtime time.Duration) {
+	answerTimes := []time.Duration{period.Start, period.End}
+	for _, query := range h.listAnsweredQueries() {
+		if period.Start < query.End && query.End < period.End {
+			answerTimes = append(answerTimes, query.End)
+		}
+	}
+	slices.Sort(answerTimes)
+	for index, at := range answerTimes[1:] {
+		if silence := (Interval{answerTimes[index], at}); at-silence.Start >= minLedgerOutage && h.hasFault(h.widenByGrace(silence), isLedgerFault) {
+			downtime += at - silence.Start
+		}
+	}
+	return downtime
 }
 
 // isUnknownClosure reports whether gap is the end of a closed stream whose last run no issuer could state.
 func (h *History) isUnknownClosure(stream string, gap Gap) bool {
-	return gap.Through == math.MaxInt64 && h.findStream(stream).ClosedAt != 0 && h.hasFault(Interval{gap.At - 2*closureTimeout, gap.At}, func(kind string) bool {
-		return isLedgerFault(kind) || slices.Contains(issuerFaultKinds, kind)
-	})
+	period := Interval{gap.At - 2*closureTimeout, gap.At}
+	return gap.Through == math.MaxInt64 && h.findStream(stream).ClosedAt != 0 &&
+		(h.sumLedgerDowntime(period) > 0 || h.hasFault(period, func(kind string) bool { return slices.Contains(issuerFaultKinds, kind) }))
 }
 
-// countRestores returns the number of restores that began before end. Each interrupts every run once.
-func (h *History) countRestores(end time.Duration) (count int) {
-	for _, fault := range h.Faults {
-		if strings.HasPrefix(fault.Kind, "ledger restore") && fault.Start < end {
-			count++
+// spansRestore reports whether gap covers the time at which the publisher must have registered again after restore. The gap at
+// the start of a subscription covers the anonymous run of every earlier restore.
+func (h *History) spansRestore(subscription *Subscription, gap Gap, restore Interval) bool {
+	sinceRestore := Interval{restore.End, restore.End}
+	if previous := subscription.findDeliveryBefore(gap); previous != nil {
+		sinceRestore.End = max(restore.End, h.getWriteTime(subscription.Stream, previous))
+	}
+	return restore.Start < gap.At && sinceRestore.End-sinceRestore.Start-h.sumLedgerDowntime(sinceRestore) <= restoreDetectionTime
+}
+
+// getWriteTime returns when the delivered line was written to its publisher, or the time of its delivery if it never was.
+func (h *History) getWriteTime(stream string, delivery *Delivery) time.Duration {
+	for _, run := range h.PublisherRuns {
+		if run.Stream == stream && run.Run == delivery.Run && delivery.Line < len(run.WriteTimes) {
+			return run.WriteTimes[delivery.Line]
 		}
 	}
-	return count
+	return delivery.At
 }
 
 func isLedgerFault(kind string) bool { return strings.HasPrefix(kind, "ledger ") }

@@ -202,23 +202,24 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 }
 
 // sumMaxUnobservedTime returns the time in epoch that the ledger may count as unobserved: that before a round which is
-// late by more than the grace, or late while a fault may have kept a relay's keepalives away.
+// late by more than a slot. Earlier rules need a grace, or a fault that may have kept a relay's keepalives away.
 func (h *History) sumMaxUnobservedTime(epoch Interval) (sum time.Duration) {
 	var previousMs, outageEndMs int64
 	for _, record := range h.Export {
-		if previousMs > 0 && record.SealTimeMs > previousMs {
+		if previousMs > 0 && record.SealTimeMs > previousMs+2*h.getRoundLength().Milliseconds() {
 			period := Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)}
-			if delay := period.End - period.Start - h.getRoundLength(); delay > h.getGrace() || delay > h.getPresenceInterval() && h.usesSightingsAt(previousMs) ||
-				delay > h.getRoundLength() && h.mayHaveUnheardRelay(h.widenByGrace(period)) {
-				if h.usesSightingsAt(previousMs) { // The outage starts with its slot, or at the end of the previous one.
-					startMs := h.getSlotStartMs(previousMs)
-					// A stop loses the reports of two slots, so the ledger must have run for a whole one before those.
-					if outageEndMs > h.getSlotStartMs(h.getSlotStartMs(startMs-1)-1) {
-						startMs = outageEndMs
-					}
-					period.Start = h.convertLedgerTime(startMs)
+			delay := period.End - period.Start - h.getRoundLength()
+			if !h.usesSightingsAt(previousMs) {
+				if delay > h.getGrace() || h.mayHaveUnheardRelay(h.widenByGrace(period)) {
+					sum, outageEndMs = sum+epoch.getOverlap(period), record.SealTimeMs
 				}
-				sum, outageEndMs = sum+epoch.getOverlap(period), record.SealTimeMs
+			} else if delay > h.getPresenceInterval() {
+				// A stop loses the reports of two slots, so the ledger must have run for a whole one before those.
+				startMs := h.getSlotTimeMs(h.findSlot(previousMs))
+				if outageEndMs > h.getSlotTimeMs(h.findSlot(previousMs)-2) {
+					startMs = outageEndMs
+				}
+				sum, outageEndMs = sum+epoch.getOverlap(Interval{h.convertLedgerTime(startMs), period.End}), record.SealTimeMs
 			}
 		}
 		previousMs = max(previousMs, record.SealTimeMs)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -31,100 +32,176 @@ func (h *History) findSlot(timeMs int64) int64 {
 	return int64(math.Floor(float64((timeMs-h.Final.Status.GetLaunchTimeMs()+1)*h.getSlotsPerEpoch()-1) / float64(h.Epoch.Milliseconds())))
 }
 
-func (h *History) getSlotStartMs(timeMs int64) int64 {
-	return h.Final.Status.GetLaunchTimeMs() + h.findSlot(timeMs)*h.Epoch.Milliseconds()/h.getSlotsPerEpoch()
+func (h *History) getSlotTimeMs(slot int64) int64 {
+	return h.Final.Status.GetLaunchTimeMs() + slot*h.Epoch.Milliseconds()/h.getSlotsPerEpoch()
 }
 
-type relaySlot struct {
-	relayID uint32
-	slot    int64
-}
+// slotSet holds slot numbers from 0 on.
+type slotSet map[int64]bool
 
-// sightingTally recomputes from the export which slots the members' reports cover. No relay of a run withdraws, so each
-// one's presence index is its ID.
-type sightingTally struct {
+// position is a relay on a stream.
+type position struct{ streamID, relayID uint32 }
+
+// evidenceTally recomputes from the export which slots the members and the publishers have reported. No relay of a run
+// withdraws, so each one's presence index is its ID.
+type evidenceTally struct {
 	h           *History
-	firstMember map[relaySlot]uint64
-	isCovered   map[relaySlot]bool
+	firstMember map[[2]int64]uint64
+	// settled is the part of covered that a settlement could pay.
+	covered, settled map[uint32]slotSet
+	// reported leaves out the slots that were covered at the time of the report.
+	reported map[position]slotSet
 }
 
-func (t *sightingTally) addReport(record Record) {
+func addSlot[K comparable](sets map[K]slotSet, key K, slot int64) {
+	if sets[key] == nil {
+		sets[key] = slotSet{}
+	}
+	if slot >= 0 {
+		sets[key][slot] = true
+	}
+}
+
+func (t *evidenceTally) addRecord(record Record) {
 	slot := t.h.findSlot(record.Sightings.GetTimeMs())
 	for bit := range 8 * len(record.Sightings.GetBitmap()) {
 		if record.Sightings.Bitmap[bit/8]>>(bit%8)&1 == 0 {
 			continue
 		}
-		key := relaySlot{uint32(bit + 1), slot}
+		key := [2]int64{int64(bit), slot}
 		if first, exists := t.firstMember[key]; !exists {
 			t.firstMember[key] = record.MemberID
 		} else if first != record.MemberID {
 			for covered := slot - 1; covered <= slot+1; covered++ {
-				t.isCovered[relaySlot{key.relayID, covered}] = true
+				addSlot(t.covered, uint32(bit+1), covered)
 			}
 		}
 	}
-}
-
-// countCoveredMs returns the relay's covered time from the start of firstEpoch to the end of lastEpoch.
-func (t *sightingTally) countCoveredMs(relayID uint32, firstEpoch, lastEpoch uint64) int64 {
-	var slotCount int64
-	for slot := int64(firstEpoch-1) * t.h.getSlotsPerEpoch(); slot < int64(lastEpoch)*t.h.getSlotsPerEpoch(); slot++ {
-		if t.isCovered[relaySlot{relayID, slot}] {
-			slotCount++
-		}
-	}
-	return slotCount * t.h.Epoch.Milliseconds() / t.h.getSlotsPerEpoch()
-}
-
-// checkSightings requires, at each settlement under rules 4, that a stream has paid a relay for no more time than two members'
-// reports so far and its publisher's cover, and for no more than the relay has run. Evidence covers up to two slots at each
-// end of a stop.
-func checkSightings(h *History, report reportFunc) {
-	tally := &sightingTally{h, map[relaySlot]uint64{}, map[relaySlot]bool{}}
-	totalShares, reportedMs, legacyCount := map[[2]uint32]int64{}, map[uint32]int64{}, uint64(0)
-	for _, record := range h.Export {
-		tally.addReport(record)
-		for _, event := range record.Events {
-			settlement := event.GetEpochSettled()
-			if settlement != nil && !usesSightings(settlement) {
-				legacyCount++
-			}
-			for _, charge := range settlement.GetCharges() {
-				streamID, epoch := charge.GetStreamId(), settlement.GetEpoch()
-				reportedMs[streamID] += charge.GetReportedServiceMs()
-				for index, relayID := range charge.GetRelayIds()[:min(len(charge.GetRelayIds()), len(charge.GetRelayAmounts()))] {
-					key := [2]uint32{streamID, relayID}
-					if totalShares[key] += int64(charge.GetRelayAmounts()[index]); !usesSightings(settlement) {
-						continue
-					}
-					maxMs := tally.countCoveredMs(relayID, legacyCount+1, epoch) + reportedMs[streamID]
-					if legacyCount > 0 { // The activation turns the last keepalive into a sighting.
-						maxMs += int64(legacyCount)*h.Epoch.Milliseconds() + 2*h.getPresenceInterval().Milliseconds()
-					}
-					maxMs = min(maxMs, h.computeMaxRunningTime(relayID, settlement, legacyCount, reportedMs[streamID] > 0).Milliseconds())
-					if maxAmount := h.computeMaxShare(&apiv1.StreamCharge{StreamId: streamID}, maxMs) + 2*int64(epoch); totalShares[key] > maxAmount {
-						report("until epoch %d, stream %d has paid relay %d the amount %d, expected at most %d for %d ms", epoch, streamID, relayID, totalShares[key], maxAmount, maxMs)
-					}
+	for _, served := range record.Service {
+		for slot := max(0, t.h.findSlot(served.GetPeriod().GetStartMs())); slot <= t.h.findSlot(served.GetPeriod().GetEndMs()-1); slot++ {
+			for _, streamID := range served.GetStreamIds() {
+				if !t.covered[served.GetRelayId()][slot] {
+					addSlot(t.reported, position{streamID, served.GetRelayId()}, slot)
 				}
 			}
 		}
 	}
 }
 
-// computeMaxRunningTime returns the time from the launch to the end of settlement's epoch, less the relay's stops after the
-// first legacyCount epochs, each without the tolerance of the evidence.
-func (h *History) computeMaxRunningTime(relayID uint32, settlement *apiv1.Settlement, legacyCount uint64, isReported bool) time.Duration {
-	end, running := h.getEpochInterval(settlement).End, time.Duration(settlement.GetEpoch())*h.Epoch
-	judged, tolerance := Interval{end - running + time.Duration(legacyCount)*h.Epoch, end}, 2*h.getPresenceInterval()
-	returnTolerance := tolerance
-	if isReported {
-		returnTolerance = max(tolerance, maxReportedDowntime)
+// sumSlotsMs returns the time of the slots in any of sets that lies from startMs up to endMs.
+func (h *History) sumSlotsMs(startMs, endMs int64, sets ...slotSet) (sumMs int64) {
+	union := slotSet{}
+	for _, slots := range sets {
+		maps.Copy(union, slots)
 	}
-	dead := RelayOutage{Interval: Interval{Start: h.DeadRelayKilledAt}, RelayID: h.DeadRelayID, StoppedUntil: math.MaxInt64}
-	for _, outage := range append(slices.Clone(h.RelayOutages), dead) {
-		if outage.RelayID == relayID && !outage.IsRunning {
-			running -= max(0, min(judged.End, outage.StoppedUntil-returnTolerance)-max(judged.Start, outage.Start+tolerance))
+	for slot := range union {
+		sumMs += max(0, min(endMs, h.getSlotTimeMs(slot+1))-max(startMs, h.getSlotTimeMs(slot)))
+	}
+	return sumMs
+}
+
+// sumUnsettledMs returns the relay's time before endMs that sightings have covered since the last settlement.
+func (t *evidenceTally) sumUnsettledMs(relayID uint32, endMs int64) int64 {
+	return t.h.sumSlotsMs(0, endMs, t.covered[relayID]) - t.h.sumSlotsMs(0, endMs, t.settled[relayID])
+}
+
+// checkSightings judges each settlement under rules 4 against the evidence that precedes it in the export, and that evidence
+// against the relays' stops.
+func checkSightings(h *History, report reportFunc) {
+	tally := &evidenceTally{h, map[[2]int64]uint64{}, map[uint32]slotSet{}, map[uint32]slotSet{}, map[position]slotSet{}}
+	payer := &payAccount{evidenceTally: tally, report: report, totalShares: map[position]int64{}, totalReportedMs: map[uint32]int64{}}
+	for _, record := range h.Export {
+		tally.addRecord(record)
+		for _, event := range record.Events {
+			if settlement := event.GetEpochSettled(); settlement != nil {
+				payer.checkSettlement(settlement)
+			}
 		}
 	}
-	return running
+	tally.checkStops(report)
+}
+
+// payAccount holds what the settlements so far have paid.
+type payAccount struct {
+	*evidenceTally
+	report          reportFunc
+	totalShares     map[position]int64
+	totalReportedMs map[uint32]int64
+	// legacyCount is the number of epochs under earlier rules.
+	legacyCount uint64
+}
+
+func (a *payAccount) checkSettlement(settlement *apiv1.Settlement) {
+	if !usesSightings(settlement) {
+		a.legacyCount++
+	}
+	for _, charge := range settlement.GetCharges() {
+		if usesSightings(settlement) {
+			a.checkCharge(settlement, charge)
+		}
+	}
+	for relayID, slots := range a.covered {
+		for slot := range slots {
+			if usesSightings(settlement) && a.h.getSlotTimeMs(slot) < settlement.GetEpochEndMs() {
+				addSlot(a.settled, relayID, slot)
+			}
+		}
+	}
+}
+
+// checkCharge requires each share to pay only time that the evidence has added since the last settlement, and all shares so far
+// to pay no time twice. The activation of rules 4 turns a relay's last keepalive into a sighting, which is in no record.
+func (a *payAccount) checkCharge(settlement *apiv1.Settlement, charge *apiv1.StreamCharge) {
+	h, streamID, epoch, endMs := a.h, charge.GetStreamId(), settlement.GetEpoch(), settlement.GetEpochEndMs()
+	var activationMs, maxCarriedMs, maxReportedMs int64
+	if a.legacyCount > 0 {
+		activationMs = 3 * h.getPresenceInterval().Milliseconds()
+	}
+	unrecordedMs := activationMs
+	if epoch > a.legacyCount+1 {
+		unrecordedMs = 0
+	}
+	lateMs := map[uint32]int64{}
+	for relayID := range h.InitialStakes {
+		lateMs[relayID] = a.sumUnsettledMs(relayID, endMs-h.Epoch.Milliseconds()) + unrecordedMs
+		maxReportedMs += h.sumSlotsMs(0, endMs, a.reported[position{streamID, relayID}])
+	}
+	maxCarriedMs = h.computeMaxCarriedMs(charge, lateMs)
+	if a.totalReportedMs[streamID] += charge.GetReportedServiceMs(); a.totalReportedMs[streamID] > maxReportedMs || charge.GetCarriedServiceMs() > maxCarriedMs {
+		a.report("epoch %d has the charge {%v}, expected at most %d ms carried, and %d ms reported so far", epoch, charge, maxCarriedMs, maxReportedMs)
+	}
+	for index, relayID := range charge.GetRelayIds()[:min(len(charge.GetRelayIds()), len(charge.GetRelayAmounts()))] {
+		key, amount, plain := position{streamID, relayID}, int64(charge.GetRelayAmounts()[index]), &apiv1.StreamCharge{StreamId: streamID}
+		addedMs := a.sumUnsettledMs(relayID, endMs) + unrecordedMs + min(charge.GetReportedServiceMs(), h.sumSlotsMs(0, endMs, a.reported[key]))
+		if maxAmount := h.computeMaxShare(plain, addedMs); amount > maxAmount {
+			a.report("epoch %d has the charge {%v}, expected at most %d for the %d ms of relay %d", epoch, charge, maxAmount, addedMs, relayID)
+		}
+		a.totalShares[key] += amount
+		totalMs := h.sumSlotsMs(0, endMs, a.covered[relayID], a.reported[key]) + activationMs
+		if maxAmount := h.computeMaxShare(plain, totalMs) + 2*int64(epoch-a.legacyCount); a.totalShares[key] > maxAmount {
+			a.report("until epoch %d, stream %d has paid relay %d the amount %d, expected at most %d for %d ms", epoch, streamID, relayID, a.totalShares[key], maxAmount, totalMs)
+		}
+	}
+}
+
+// checkStops requires that the evidence covers at most two slots at each end of each stop. A publisher can date the return earlier.
+func (t *evidenceTally) checkStops(report reportFunc) {
+	h, tolerance := t.h, 2*t.h.getPresenceInterval()
+	dead := RelayOutage{Interval: Interval{Start: h.DeadRelayKilledAt}, RelayID: h.DeadRelayID, StoppedUntil: math.MaxInt64 / 2}
+	for _, outage := range append(slices.Clone(h.RelayOutages), dead) {
+		if outage.IsRunning || outage.StoppedUntil == 0 {
+			continue
+		}
+		startMs, endMs := h.StartTime.Add(outage.Start).UnixMilli(), h.StartTime.Add(outage.StoppedUntil).UnixMilli()
+		if coveredMs := h.sumSlotsMs(startMs, endMs, t.covered[outage.RelayID]); coveredMs > (2 * tolerance).Milliseconds() {
+			report("sightings cover %d ms of the stop %+v", coveredMs, outage)
+		}
+		for streamID := range h.Streams {
+			reported := t.reported[position{streamID, outage.RelayID}]
+			paidMs := h.sumSlotsMs(startMs, endMs, t.covered[outage.RelayID], reported)
+			if len(reported) > 0 && paidMs > (tolerance+max(tolerance, maxReportedDowntime)).Milliseconds() {
+				report("sightings and the reports for stream %d cover %d ms of the stop %+v", streamID, paidMs, outage)
+			}
+		}
+	}
 }

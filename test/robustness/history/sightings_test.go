@@ -9,33 +9,65 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// Relay 1 has the only position of a stream that pays 100 a second, in an epoch of 20 slots.
-func TestPayNeedsTwoMembersOrThePublisherAndARunningRelay(t *testing.T) {
-	countViolations := func(secondMemberID uint64, reportedMs int64, stop time.Duration, amount uint64) (count int) {
-		const launchTimeMs = 1_800_000_000_000
-		h := &History{Epoch: 20 * time.Second, Streams: map[uint32]StreamTerms{1: {PayPerEpoch: 2000, RelayCount: 1}}}
-		h.Final = &FinalState{Status: &apiv1.NetworkStatus{LaunchTimeMs: launchTimeMs}}
-		for slot := range int64(9) {
-			report := &apiv1.Sightings{TimeMs: launchTimeMs + 1000*slot, Bitmap: []byte{1}}
-			h.Export = append(h.Export, Record{Sightings: report, MemberID: 1}, Record{Sightings: report, MemberID: secondMemberID})
-		}
-		settlement := &apiv1.Settlement{
-			Epoch: 1, EpochEndMs: launchTimeMs + 20_000, Status: &apiv1.NetworkStatus{RulesVersion: 4},
-			Charges: []*apiv1.StreamCharge{{StreamId: 1, RelayIds: []uint32{1}, RelayAmounts: []uint64{amount}, ReportedServiceMs: reportedMs}},
-		}
-		h.Export = append(h.Export, Record{Events: []*apiv1.Event{{Kind: &apiv1.Event_EpochSettled{EpochSettled: settlement}}}})
-		start := h.getEpochInterval(settlement).Start
-		h.RelayOutages = []RelayOutage{{Interval: Interval{start, start + stop}, RelayID: 1, StoppedUntil: start + stop}}
-		checkSightings(h, func(string, ...any) { count++ })
-		return count
+// newEvidenceHistory has epochs of 20 slots, and a stream whose one position pays 100 a second. In the first epoch relay 1 has
+// sightings that cover 10 s and reports of another 4 s. In the second a late sighting covers the first one's last second.
+func newEvidenceHistory() *History {
+	const launchTimeMs = 1_800_000_000_000
+	h := &History{
+		StartTime: time.UnixMilli(launchTimeMs), Epoch: 20 * time.Second, InitialStakes: map[uint32]uint64{1: 1, 2: 1},
+		Streams: map[uint32]StreamTerms{1: {PayPerEpoch: 2000, RelayCount: 1}}, Final: &FinalState{Status: &apiv1.NetworkStatus{LaunchTimeMs: launchTimeMs}},
 	}
-	require.Zero(t, countViolations(2, 0, 0, 1000))
-	require.Equal(t, 1, countViolations(2, 0, 0, 1010), "more than the covered time")
-	require.Equal(t, 1, countViolations(1, 0, 0, 1000), "one member twice")
-	require.Zero(t, countViolations(2, 10_000, 7*time.Second, 2000))
-	require.Equal(t, 1, countViolations(2, 10_000, 8*time.Second, 2000), "a stop beyond the publisher's tolerance")
-	require.Zero(t, countViolations(2, 0, 14*time.Second, 1000))
-	require.Equal(t, 1, countViolations(2, 0, 15*time.Second, 1000), "a stop beyond that of sightings")
+	addSighting := func(slot int64) {
+		report := &apiv1.Sightings{TimeMs: launchTimeMs + 1000*slot, Bitmap: []byte{1}}
+		h.Export = append(h.Export, Record{Sightings: report, MemberID: 1}, Record{Sightings: report, MemberID: 2})
+	}
+	addSettlement := func(epoch int64, charge *apiv1.StreamCharge) {
+		charge.StreamId, charge.RelayIds = 1, []uint32{1}
+		h.Export = append(h.Export, Record{Events: []*apiv1.Event{{Kind: &apiv1.Event_EpochSettled{EpochSettled: &apiv1.Settlement{
+			Epoch: uint64(epoch), EpochEndMs: launchTimeMs + 20_000*epoch, Status: &apiv1.NetworkStatus{RulesVersion: 4}, Charges: []*apiv1.StreamCharge{charge},
+		}}}}})
+	}
+	h.Export = []Record{{Service: []*apiv1.ServiceRecord{
+		{RelayId: 1, StreamIds: []uint32{1}, Period: &apiv1.Period{StartMs: launchTimeMs + 10_000, EndMs: launchTimeMs + 14_000}},
+	}}}
+	for slot := range int64(9) {
+		addSighting(slot)
+	}
+	addSettlement(1, &apiv1.StreamCharge{RelayAmounts: []uint64{1400}, ReportedServiceMs: 4000})
+	addSighting(20)
+	addSettlement(2, &apiv1.StreamCharge{RelayAmounts: []uint64{300}, CarriedServiceMs: 1000})
+	return h
+}
+
+func TestPayNeedsTwoMembersOrThePublisherAndARunningRelay(t *testing.T) {
+	hasViolation := func(modify func(h *History, first, second *apiv1.StreamCharge)) (isFound bool) {
+		h := newEvidenceHistory()
+		modify(h, h.ListSettlements()[0].Charges[0], h.ListSettlements()[1].Charges[0])
+		checkSightings(h, func(string, ...any) { isFound = true })
+		return isFound
+	}
+	stopRelay := func(start, end time.Duration) func(*History, *apiv1.StreamCharge, *apiv1.StreamCharge) {
+		return func(h *History, _, _ *apiv1.StreamCharge) {
+			h.RelayOutages = []RelayOutage{{Interval: Interval{start, end}, RelayID: 1, StoppedUntil: end}}
+		}
+	}
+	require.False(t, hasViolation(stopRelay(0, 4*time.Second)))
+	require.False(t, hasViolation(stopRelay(7*time.Second, 19*time.Second)))
+	for name, modify := range map[string]func(h *History, first, second *apiv1.StreamCharge){
+		"a stop beyond the tolerance of sightings": stopRelay(0, 4001*time.Millisecond),
+		"a stop beyond the publisher's tolerance":  stopRelay(7*time.Second, 19001*time.Millisecond),
+		"more than the evidence":                   func(_ *History, first, _ *apiv1.StreamCharge) { first.RelayAmounts[0] += 3 },
+		"one member twice":                         func(h *History, _, _ *apiv1.StreamCharge) { h.Export[len(h.Export)-2].MemberID = 1 },
+		"another relay's report":                   func(h *History, _, _ *apiv1.StreamCharge) { h.Export[0].Service[0].RelayId = 2 },
+		"another stream's report":                  func(h *History, _, _ *apiv1.StreamCharge) { h.Export[0].Service[0].StreamIds[0] = 2 },
+		"a report is charged twice":                func(_ *History, _, second *apiv1.StreamCharge) { second.ReportedServiceMs = 1 },
+		"more than the late evidence is carried":   func(_ *History, _, second *apiv1.StreamCharge) { second.CarriedServiceMs++ },
+		"evidence is paid an epoch late": func(_ *History, first, second *apiv1.StreamCharge) {
+			first.RelayAmounts[0], second.RelayAmounts[0] = 1300, 400
+		},
+	} {
+		require.True(t, hasViolation(modify), name)
+	}
 }
 
 func TestUnobservedTimeIncludesOnlyTwoSlotsBetweenLateRounds(t *testing.T) {

@@ -99,6 +99,16 @@ func loseOnlyCopy(h *History) {
 
 func restartInLedgerFault(h *History) {
 	h.PublisherRuns[0].Flushed, h.Faults = true, []Fault{{Interval: newInterval(0, 1), Kind: "ledger pause"}}
+	h.Subscriptions[0].Deliveries[2].At = minLedgerOutage + h.PublisherRuns[1].Handover.End
+}
+
+// restoreLedger gives a gap after a line that was written 40 s after a restore.
+func restoreLedger(h *History) {
+	h.Faults = []Fault{{Interval: newInterval(-1, 0), Kind: "ledger restore of an old backup"}}
+	h.Subscriptions[0].Gaps = []Gap{{time.Minute, 4, 51, 52, true}}
+	for second := range 60 {
+		h.CaseReads = append(h.CaseReads, CaseRead{Call: newCall(1, second, second), Found: true})
+	}
 }
 
 func openAbsenceCase(h *History) {
@@ -159,16 +169,11 @@ var version2Changes = []struct {
 		},
 		func(h *History) { h.PublisherRuns[0].Flushed = true },
 	},
-	{
-		"gaps", "two gaps within a run after one restore",
-		func(h *History) {
-			h.Faults = []Fault{{Interval: newInterval(50, 55), Kind: "ledger restore of an old backup"}}
-			h.Subscriptions[0].Gaps = []Gap{{time.Minute, 4, 51, 52, true}}
-		},
-		func(h *History) {
-			h.Subscriptions[0].Gaps = append(h.Subscriptions[0].Gaps, Gap{time.Minute, 4, 51, 53, true})
-		},
-	},
+	{"gaps", "two gaps within a run after one restore", restoreLedger, func(h *History) {
+		h.Subscriptions[0].Gaps = append(h.Subscriptions[0].Gaps, Gap{time.Minute, 4, 51, 53, true})
+	}},
+	{"gaps", "gap long after a restore", restoreLedger, func(h *History) { h.PublisherRuns[1].WriteTimes[1]++ }},
+	{"gaps", "gap after a clean restart while a majority answers", restartInLedgerFault, func(h *History) { h.CaseReads[0].Call = newCall(2, 0, 1) }},
 	{
 		"gaps", "gap at a closure without a fault of the ledger or the issuer",
 		func(h *History) {
