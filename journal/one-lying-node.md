@@ -48,6 +48,17 @@ A live node that has diverged now exits on a majority's heads alone. Peers of th
 
 None of the rejected ones was built. The second member could send hashes instead of records; that is untried.
 
+**Leases.** A lying leader can withhold entries from a follower and answer its read index, so two members showed a superseded run as the last one, for ever.
+
+| Option | Judgement |
+|---|---|
+| The follower compares its applied index with its peers' reports | Of three nodes only one other honest peer is ahead, and it could be the liar |
+| The publisher starts its lease at the answer's time | It needs the network's time, which it has from the same two members |
+| The answer states its age | A liar shortens every lease, unless ages must match too |
+| A node answers only from a recent state (chosen) | Transactions already wait for that. The overlap lasts 68 s longer, and a ledger that seals no round renews no lease |
+
+The test delays the seals by a dispute of clocks, not by a modified leader; the follower sees the same. The tests of the other lies now run on five nodes too.
+
 ## Wrong guesses
 
 - **That time needed only an upper bound.** The design had members attest "my clock has reached T". An independent review showed that 600 backdated seals then hide an outage, in which juries expire and relays go unpaid.

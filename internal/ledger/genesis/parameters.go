@@ -48,6 +48,11 @@ func GetPresenceGrace(parameters *apiv1.Parameters) time.Duration {
 	return missedIntervalLimit*GetPresenceInterval(parameters) + failoverTime
 }
 
+// GetMaxStateAge returns how far the ledger's time may be behind the clocks of a node that accepts a transaction or renews a lease.
+func GetMaxStateAge(parameters *apiv1.Parameters) time.Duration {
+	return GetPresenceGrace(parameters) + time.Duration(parameters.GetRoundMs())*time.Millisecond
+}
+
 // GetPresenceBackoff bounds the delay between the attempts of a call on which a relay's keepalives depend. A sighting covers
 // only one interval before its own, so a relay that returns later than that loses pay for time in which it ran.
 func GetPresenceBackoff(parameters *apiv1.Parameters) time.Duration {

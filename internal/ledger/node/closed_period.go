@@ -64,8 +64,15 @@ func (s *service) waitForFirstSeal(ctx context.Context, transactions []transacti
 	if s.ledger.summary.Load().status.GetLaunchTimeMs() == 0 || !slices.ContainsFunc(transactions, dependsOnLedgerTime) {
 		return nil
 	}
-	parameters := s.config.Genesis.Parameters
-	return s.waitForLedgerTime(ctx, s.estimateSealTime().Add(-genesis.GetPresenceGrace(parameters)).UnixMilli()-parameters.RoundMs)
+	return s.waitForRecentSeal(ctx)
+}
+
+// waitForRecentSeal bounds the age of the node's state by its clocks, whatever the leader says.
+func (s *service) waitForRecentSeal(ctx context.Context) error {
+	if err := s.requireQuorum(); err != nil {
+		return err
+	}
+	return s.waitForLedgerTime(ctx, s.estimateSealTime().Add(-genesis.GetMaxStateAge(s.config.Genesis.Parameters)).UnixMilli())
 }
 
 // estimateSealTime uses an offset, which stays valid through a pause.

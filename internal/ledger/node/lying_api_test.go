@@ -110,7 +110,7 @@ func (n *lyingNetwork) lieInAnswers(t *testing.T) {
 				_, err := ledger.GetNetwork(n.NewContext())
 				require.NoError(t, err)
 			}
-			require.Len(t, ledger.Members(), 3)
+			require.Len(t, ledger.Members(), n.nodeCount)
 			require.Zero(t, ledger.GetRestoreCount())
 		},
 		"route": func(ledger *client.Client) {
@@ -154,7 +154,7 @@ func (n *lyingNetwork) requireCorrectView(t *testing.T, name string, alterUpdate
 	n.WaitUntil("the liar has sent an update", func() bool { return updateCount.Load() > 0 })
 	streamID, createdAtMs := n.addStream(name), time.Now().UnixMilli()
 	_, err := sponsorView.WaitUntil(n.NewContext(), func(snapshot *view.Snapshot) bool {
-		require.Len(t, snapshot.Members, 3)
+		require.Len(t, snapshot.Members, n.nodeCount)
 		for _, route := range snapshot.Routes {
 			require.Equal(t, n.publisherKey.Public().Bytes(), route.PublisherKey)
 		}
@@ -165,7 +165,7 @@ func (n *lyingNetwork) requireCorrectView(t *testing.T, name string, alterUpdate
 		return snapshot.Routes[streamID] != nil && snapshot.Status.TimeMs > createdAtMs
 	})
 	require.NoError(t, err)
-	require.Len(t, ledger.Members(), 3)
+	require.Len(t, ledger.Members(), n.nodeCount)
 }
 
 func TestLyingNodeMisleadsNoClientAndNoView(t *testing.T) {

@@ -23,26 +23,29 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
-// lyingNetwork has three nodes, one of which proposes whatever a test chooses.
+// lyingNetwork has one node that proposes whatever a test chooses.
 type lyingNetwork struct {
 	*network
-	liarID protocol.ReplicaID
-	liar   *replica.Replica
+	nodeCount int
+	liarID    protocol.ReplicaID
+	liar      *replica.Replica
 	// lyingHandler, unless nil, replaces the API of the liar.
 	lyingHandler *atomic.Pointer[http.HandlerFunc]
 }
 
-// runWithEachLiar calls test with a lying follower and with a lying leader.
+// runWithEachLiar calls test with a lying follower and with a lying leader, among three nodes and among five.
 func runWithEachLiar(t *testing.T, test func(*testing.T, *lyingNetwork)) {
-	for role, offset := range map[string]protocol.ReplicaID{"leader": 0, "follower": 1} {
-		t.Run(role, func(t *testing.T) {
+	for name, role := range map[string]struct{ nodeCount, offset int }{
+		"leader of 3": {3, 0}, "follower of 3": {3, 1}, "leader of 5": {5, 0}, "follower of 5": {5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			type modifiedNode struct {
 				log     *replica.Replica
 				handler atomic.Pointer[http.HandlerFunc]
 			}
 			var nodes sync.Map
-			n := &lyingNetwork{network: startNetwork(t, ledgertest.Config{NodeCount: 3, RunNode: func(ctx context.Context, config node.Config) error {
+			n := &lyingNetwork{nodeCount: role.nodeCount, network: startNetwork(t, ledgertest.Config{NodeCount: role.nodeCount, RunNode: func(ctx context.Context, config node.Config) error {
 				return node.RunModified(ctx, config, func(log *replica.Replica, honest http.Handler) http.Handler {
 					modified := &modifiedNode{log: log}
 					nodes.Store(config.Key.Public(), modified)
@@ -55,7 +58,7 @@ func runWithEachLiar(t *testing.T, test func(*testing.T, *lyingNetwork)) {
 					})
 				})
 			}})}
-			n.liarID = (n.WaitForLeader()-1+offset)%3 + 1
+			n.liarID = protocol.ReplicaID((int(n.WaitForLeader())-1+role.offset)%role.nodeCount + 1)
 			liar, _ := nodes.Load(n.GetNodeKey(n.liarID).Public())
 			n.liar, n.lyingHandler = liar.(*modifiedNode).log, &liar.(*modifiedNode).handler
 			test(t, n)
@@ -63,7 +66,9 @@ func runWithEachLiar(t *testing.T, test func(*testing.T, *lyingNetwork)) {
 	}
 }
 
-func (n *lyingNetwork) getHonestID() protocol.ReplicaID { return n.liarID%3 + 1 }
+func (n *lyingNetwork) getHonestID() protocol.ReplicaID {
+	return n.liarID%protocol.ReplicaID(n.nodeCount) + 1
+}
 
 func (n *lyingNetwork) propose(entry *apiv1.Entry) machine.Applied {
 	encoded, err := entry.MarshalVT()
@@ -84,7 +89,7 @@ func (n *lyingNetwork) proposeUnsigned(signer identity.PublicKey, action transac
 
 // requireLiarNamed waits until each honest node names the liar, and nobody else, for reason.
 func (n *lyingNetwork) requireLiarNamed(reason string) {
-	for _, id := range []protocol.ReplicaID{n.getHonestID(), n.getHonestID()%3 + 1} {
+	for _, id := range slices.DeleteFunc(n.GetRunningIDs(), func(id protocol.ReplicaID) bool { return id == n.liarID }) {
 		var faults []*apiv1.MemberFault
 		n.WaitUntil("the liar is named for "+reason, func() bool {
 			faults = n.GetNodeStatus(id).GetMemberFaults()
@@ -219,7 +224,7 @@ func TestForgedEntriesChangeNothingAndNameTheirProposer(t *testing.T) {
 		// The forged entries are still in the log that this node replays.
 		n.StopNode(n.getHonestID())
 		n.StartNode(n.getHonestID())
-		n.WaitUntilServing(1, 2, 3)
+		n.WaitUntilServing(n.GetRunningIDs()...)
 		n.WaitForEpoch(protocol.Epoch(n.GetStatus().Epoch + 1))
 		requireValidExport(t, n.Cluster, n.getHonestID())
 	})

@@ -167,7 +167,7 @@ func TestClocksThatStepBackRejectNoTransaction(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestTransactionAfterAnOutageIsNotDatedAtItsStart(t *testing.T) {
+func TestOldStateDatesNoTransactionAndRenewsNoLease(t *testing.T) {
 	t.Parallel()
 	const outage = 3 * time.Minute
 	var offset atomic.Int64
@@ -196,8 +196,14 @@ func TestTransactionAfterAnOutageIsNotDatedAtItsStart(t *testing.T) {
 		return cluster.GetNodeStatus(3).GetClockOffsetMs() < -outage.Milliseconds()/2 &&
 			cluster.GetNodeStatus(1).GetServing() && cluster.GetNodeStatus(2).GetServing()
 	})
-	closure := transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(streamID)})
+	// Read indexes still arrive, as from a leader that withholds later entries.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if logs, err := cluster.Client.GetRunLogs(ctx, &apiv1.GetRunLogsRequest{StreamIds: []uint32{uint32(streamID)}}); err == nil {
+		require.Greater(t, logs.TimeMs, time.Now().Add(outage/2).UnixMilli(), "an old state renews a lease")
+	}
+	closure := transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(streamID)})
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if submit(ctx, closure) != nil {
 		cluster.StopNode(3)

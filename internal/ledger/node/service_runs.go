@@ -16,6 +16,10 @@ func (s *service) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsReque
 	if count := len(request.GetStreamIds()); count > runlog.MaxBatchSize {
 		return nil, newError(connect.CodeInvalidArgument, "stream_ids has %d elements, limit is %d", count, runlog.MaxBatchSize)
 	}
+	// A lying leader can keep this node behind and give it an old read index, which would renew a superseded run's lease.
+	if err := s.waitForRecentSeal(ctx); err != nil {
+		return nil, err
+	}
 	return queryState(ctx, s, func(ledger *state.State) (*apiv1.GetRunLogsResponse, error) {
 		if version := ledger.GetRulesVersion(); version < runlog.RulesVersion {
 			return nil, newError(connect.CodeFailedPrecondition, "publishers need ledger rules %d, and the network has rules %d: the admin must activate them", runlog.RulesVersion, version)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
@@ -103,9 +104,11 @@ func (s *State) indexRunLog(indexed *stream) {
 }
 
 // dateSupersededRuns takes the seal's own time, which the ledger's reaches only after several seals that settle an outage.
+// A node can still renew a lease from the state before that seal until it is too old, and a seal can lead the clocks by under a grace.
 func (s *State) dateSupersededRuns(now protocol.Timestamp) {
+	lastRenewal := max(now, s.GetTime()).Add(genesis.GetMaxStateAge(s.parameters) + genesis.GetPresenceGrace(s.parameters))
 	for id := range s.undatedRunLogs {
-		runlog.DateSupersededRuns(lookUp(s.streams, id).RunLog, max(now, s.GetTime()))
+		runlog.DateSupersededRuns(lookUp(s.streams, id).RunLog, lastRenewal)
 	}
 	clear(s.undatedRunLogs)
 }

@@ -76,7 +76,7 @@ func TestSupersededRunMayConfirmUntilMaxOfflineAfterTheNextSeal(t *testing.T) {
 	network = runsNetwork{forkNetwork(t, network.Network)}
 	sealedAt := network.GetTime().Add(20 * time.Minute) // Both starts may have happened at the end of this outage.
 	network.SealAndReveal(sealedAt)
-	require.Equal(t, int64(sealedAt.Add(time.Hour)), runlog.FindRun(network.getLog(), 1).GetLeaseEndMs(), "run 1 may have read the earlier setting")
+	require.Equal(t, int64(sealedAt.Add(time.Hour+(35+33)*time.Second)), runlog.FindRun(network.getLog(), 1).GetLeaseEndMs(), "run 1 may have read the earlier setting")
 }
 
 func TestLockSponsorAndLateEndEachStopASupersededRun(t *testing.T) {
