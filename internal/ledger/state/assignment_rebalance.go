@@ -32,21 +32,37 @@ func (p *assignmentPlanner) rebalancePay(moveLimit uint64) {
 	}
 }
 
-// indexPositions fills compact lists first, because the candidates' own records do not fit a cache.
+// indexPositions sorts the positions by holder within one array, because the candidates' own records do not fit a cache.
 func (p *assignmentPlanner) indexPositions() {
-	indexesByID, lists := make(map[uint32]int32, len(p.candidates)), make([][]uint32, len(p.candidates))
+	var rows rowIndex
+	ids := make([]uint32, len(p.candidates))
 	for index, holder := range p.candidates {
-		indexesByID[holder.RelayId], lists[index] = int32(index), make([]uint32, 0, min(holder.PositionCount, uint64(len(p.streams))))
+		ids[index] = holder.RelayId
 	}
-	for streamIndex, held := range p.streams {
+	for _, id := range sortUnique(ids) {
+		rows.add(id)
+	}
+	ends := make([]int32, len(ids)+1) // By row. Row 0 has the vacancies, and the holders that are no candidates.
+	for _, held := range p.streams {
 		for _, relayID := range held.RelayIds {
-			if index, isCandidate := indexesByID[relayID]; isCandidate {
-				lists[index] = append(lists[index], uint32(streamIndex))
-			}
+			ends[rows.findRow(relayID)]++
 		}
 	}
-	for index := range p.candidates {
-		p.candidates[index].streamIndexes = lists[index]
+	var positionCount int32
+	for row, count := range ends {
+		ends[row], positionCount = positionCount, positionCount+count
+	}
+	streamIndexes := make([]uint32, positionCount)
+	for streamIndex, held := range p.streams {
+		for _, relayID := range held.RelayIds {
+			end := &ends[rows.findRow(relayID)]
+			streamIndexes[*end] = uint32(streamIndex)
+			*end++
+		}
+	}
+	for index, holder := range p.candidates {
+		row := rows.findRow(holder.RelayId)
+		p.candidates[index].streamIndexes = streamIndexes[ends[row-1]:ends[row]]
 	}
 }
 

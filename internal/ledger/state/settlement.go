@@ -14,11 +14,8 @@ import (
 // settlement makes a constant number of allocations.
 type settlementBuilder struct {
 	relays *table[relay]
-	// Indexed by the relay's row.
-	isSlashed []bool
-	earnings  []uint64
-	// roundingLosses is what rounding has cost each relay so far, in 1/fractionScale units.
-	roundingLosses []int64
+	// accounts is indexed by the relay's row.
+	accounts []relayAccount
 
 	carriesRounding, listsUnpaidRelays bool
 
@@ -32,6 +29,14 @@ type settlementBuilder struct {
 	holderMs       [MaxRelayCount]int64
 	servicePeriods []servicePeriod
 	unpaidRelayIDs []uint32
+}
+
+// relayAccount has what the charge of each position needs of its relay, in one cache line.
+type relayAccount struct {
+	earnings uint64
+	// roundingLoss is what rounding has cost the relay so far, in 1/fractionScale units.
+	roundingLoss         int64
+	isSlashed, isPresent bool
 }
 
 // servicePeriod is the time in one epoch for which a relay was both assigned to a stream and present.
@@ -54,18 +59,15 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		relays:            s.relays,
 		carriesRounding:   s.rules.carriesRounding,
 		listsUnpaidRelays: s.rules.listsUnpaidRelays,
-		isSlashed:         make([]bool, len(s.relays.elements)+1),
-		earnings:          make([]uint64, len(s.relays.elements)+1),
-		roundingLosses:    make([]int64, len(s.relays.elements)+1),
+		accounts:          make([]relayAccount, len(s.relays.elements)+1),
 		charges:           make([]apiv1.StreamCharge, 0, len(s.liveStreams)),
 		relayIDs:          make([]uint32, 0, s.totals.positionCount*9/8),
 		relayRows:         make([]int32, 0, s.totals.positionCount*9/8),
 		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	measureService := s.pay.MeasureEpoch()
-	isPresent := make([]bool, len(s.relays.elements)+1)
 	for index, r := range s.relays.elements {
-		builder.isSlashed[index+1], builder.roundingLosses[index+1], isPresent[index+1] = r.Slashed, r.RoundingLoss, !r.Record.Absent
+		builder.accounts[index+1] = relayAccount{roundingLoss: r.RoundingLoss, isSlashed: r.Slashed, isPresent: !r.Record.Absent}
 	}
 	var deliveries uint64
 	for charged := range iteratePrefetched(s.liveStreams, prefetchStreams) {
@@ -75,7 +77,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		measureService(charged.StreamState, builder.holderRows[:], builder.holderMs[:])
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
 		s.updatePositionLoad(charged)
-		deliveries += s.sumCurrentDeliveries(charged, builder.holderRows[:], isPresent)
+		deliveries += s.sumCurrentDeliveries(charged, builder.holderRows[:], builder.accounts)
 	}
 	s.recordCharges(builder.charges)
 	if s.rules.version >= 2 {
@@ -100,9 +102,9 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		settlement.Charges[index] = &builder.charges[index]
 	}
 	for index, r := range s.relays.elements {
-		amount := builder.earnings[index+1]
+		amount := builder.accounts[index+1].earnings
 		if builder.carriesRounding {
-			r.RoundingLoss = builder.roundingLosses[index+1]
+			r.RoundingLoss = builder.accounts[index+1].roundingLoss
 		}
 		s.payRelay(r, amount)
 		undecidedMs := s.pay.SumUndecidedMs(r.RelayState)
@@ -182,29 +184,39 @@ func (b *settlementBuilder) collectServicePeriods(charged *stream, price *statep
 // rotate with the epoch.
 func (b *settlementBuilder) divideShares(payable protocol.Amount, totalMs, epoch uint64) {
 	periods, leftover := b.servicePeriods, payable
+	start := int(epoch % uint64(len(periods)))
 	for index := range periods {
 		served := &periods[index]
-		high, low := bits.Mul64(uint64(payable), uint64(served.paidMs))
-		share, remainder := bits.Div64(high, low, totalMs)
-		served.share, leftover = protocol.Amount(share), leftover-protocol.Amount(share)
-		if remainder > 0 {
-			served.fraction = int64(max(1, protocol.Amount(fractionScale).Scale(remainder, totalMs)))
+		if index > 0 && served.paidMs == periods[index-1].paidMs {
+			served.share, served.fraction = periods[index-1].share, periods[index-1].fraction
+		} else {
+			served.share, served.fraction = divideAmount(payable, uint64(served.paidMs), totalMs)
 		}
-		b.roundingLosses[served.row] += served.fraction
+		leftover -= served.share
+		b.accounts[served.row].roundingLoss += served.fraction
 	}
-	start := int(epoch % uint64(len(periods)))
 	for ; leftover > 0; leftover-- {
 		var best *servicePeriod
 		for _, part := range [2][]servicePeriod{periods[start:], periods[:start]} {
 			for index := range part {
-				if served := &part[index]; served.fraction > 0 && (best == nil || b.roundingLosses[served.row] > b.roundingLosses[best.row]) {
+				if served := &part[index]; served.fraction > 0 && (best == nil || b.accounts[served.row].roundingLoss > b.accounts[best.row].roundingLoss) {
 					best = served
 				}
 			}
 		}
 		best.share, best.fraction = best.share+1, 0
-		b.roundingLosses[best.row] -= fractionScale
+		b.accounts[best.row].roundingLoss -= fractionScale
 	}
+}
+
+// divideAmount returns the part of amount for partMs of totalMs, rounded down, and a fraction that is 0 only if that is exact.
+func divideAmount(amount protocol.Amount, partMs, totalMs uint64) (_ protocol.Amount, fraction int64) {
+	high, low := bits.Mul64(uint64(amount), partMs)
+	share, remainder := bits.Div64(high, low, totalMs)
+	if remainder > 0 {
+		fraction = int64(max(1, protocol.Amount(fractionScale).Scale(remainder, totalMs)))
+	}
+	return protocol.Amount(share), fraction
 }
 
 // chargeStream adds one charge for the stream's service at every price. The deposit covers earlier epochs first.
@@ -249,7 +261,7 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 // noteLatePay follows payShares. A serviceEpoch of 0 is the current one.
 func (b *settlementBuilder) noteLatePay(sponsorID uint32, serviceEpoch uint64) {
 	for index := 0; serviceEpoch != 0 && index < len(b.servicePeriods); index++ {
-		if served := b.servicePeriods[index]; served.share > 0 && !b.isSlashed[served.row] {
+		if served := b.servicePeriods[index]; served.share > 0 && !b.accounts[served.row].isSlashed {
 			b.latePays = append(b.latePays, latePay{served.relayID, sponsorID, serviceEpoch, uint64(served.share)})
 		}
 	}
@@ -264,13 +276,13 @@ func (b *settlementBuilder) payShares(record *apiv1.Stream, earned protocol.Amou
 	b.divideShares(payable, totalMs, epoch)
 	var forfeitedMs uint64
 	for _, served := range b.servicePeriods {
-		if b.isSlashed[served.row] {
+		if b.accounts[served.row].isSlashed {
 			forfeitedMs += uint64(served.paidMs)
 			continue
 		}
 		share := uint64(served.share)
 		record.Deposit -= share
-		b.earnings[served.row] += share
+		b.accounts[served.row].earnings += share
 		if index := slices.Index(listedIDs, served.relayID); index >= 0 {
 			b.relayAmounts[first+index] += share
 		} else if share > 0 {

@@ -11,28 +11,15 @@ type table[Element any] struct {
 	ids      []uint32
 	// lastID is the highest ID ever given.
 	lastID uint32
-	// rowsByID has only the records that follow a removed one. Any other's row is its ID.
-	rowsByID map[uint32]int32
+	// A record's row is 1 plus its index in elements. Rows stay valid until a removal, and index the working arrays of a scan,
+	// which so do not grow with the IDs.
+	rowIndex
 }
 
 // add takes an ID above every stored one.
 func (t *table[Element]) add(id uint32, added *Element) {
 	t.elements, t.ids, t.lastID = append(t.elements, added), append(t.ids, id), max(t.lastID, id)
-	if row := len(t.ids); row != int(id) {
-		if t.rowsByID == nil {
-			t.rowsByID = map[uint32]int32{}
-		}
-		t.rowsByID[id] = int32(row)
-	}
-}
-
-// findRow returns 1 plus the record's index in elements, or 0 for an unknown ID. Rows stay valid until a removal, and index
-// the working arrays of a scan, which so do not grow with the IDs.
-func (t *table[Element]) findRow(id uint32) int32 {
-	if index := int(id) - 1; index < 0 || index < len(t.ids) && t.ids[index] == id {
-		return int32(id)
-	}
-	return t.rowsByID[id]
+	t.rowIndex.add(id)
 }
 
 // remove takes time linear in the remaining records.
