@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -15,6 +16,9 @@ const minDistrustedMembers = 3
 
 // errUnconfirmed makes retry ask another node than the one that has just answered.
 var errUnconfirmed = errors.New("no second member has given the same answer")
+
+// alignedReadContextKey marks a call that sends rpc.AlignedReadHeader.
+type alignedReadContextKey struct{}
 
 // listTrustedMembers returns the members of Config.Members if they are too few to check one another.
 func listTrustedMembers(configured []*apiv1.LedgerMember) []*apiv1.LedgerMember {
@@ -33,7 +37,7 @@ func (p *nodePool) isTrusted(node *nodeConnection) bool {
 
 // callTwoMembers is call for an answer that one member must not decide. It returns the first two answers of
 // different members that match, or a trusted member's answer twice. It asks two members at once, and all of them once
-// two have differed, so that a record which changes often is still read at one point of the log.
+// two have differed. If a record changes so often that all differ, each then reads it just after the next seal.
 func callTwoMembers[Request, Response any](
 	ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error), request *Request, isMatch func(a, b *Response) bool,
 ) (first, second *Response, err error) {
@@ -46,13 +50,18 @@ func callTwoMembers[Request, Response any](
 		err      error
 	}
 	responses := map[*nodeConnection]*Response{} // The last of each node.
+	var haveAllDiffered bool
 	err = c.retry(ctx, func(current *attempt) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		nodes := c.selectAskedNodes(current, len(responses))
+		nodes, timeout := c.selectAskedNodes(current, len(responses)), current.timeout
+		if haveAllDiffered {
+			ctx, timeout = context.WithValue(ctx, alignedReadContextKey{}, true), timeout+rpc.GetMaxAlignmentDelay(c.config.Genesis.Parameters)
+		}
+		wasDisputed := len(responses) > 1
 		answers := make(chan answer, len(nodes))
 		for _, node := range nodes {
-			single := &attempt{node: node, timeout: current.timeout}
+			single := &attempt{node: node, timeout: timeout}
 			single.hasTriedAllNodes.Store(current.hasTriedAllNodes.Load())
 			go func() {
 				received := answer{node: node}
@@ -83,6 +92,7 @@ func callTwoMembers[Request, Response any](
 			}
 			responses[received.node] = received.response
 		}
+		haveAllDiffered = wasDisputed
 		return errUnconfirmed
 	})
 	if err != nil {

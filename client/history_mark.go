@@ -107,6 +107,9 @@ func (t markingTransport) Do(request *http.Request) (*http.Response, error) {
 	if request.URL.Path == apiv1connect.LedgerServiceKeepAliveProcedure {
 		request.Header.Set(rpc.ClockHeader, strconv.FormatInt(t.nodes.now().UnixMilli(), 10))
 	}
+	if request.Context().Value(alignedReadContextKey{}) != nil {
+		request.Header.Set(rpc.AlignedReadHeader, "1")
+	}
 	response, err := t.node.httpClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -63,9 +63,10 @@ func getFirstSequence(batch *apiv1.WatchEventsResponse) uint64 {
 	return batch.NextSequence - uint64(len(batch.Events))
 }
 
-// haveSameStart reports whether one batch begins with the other. An empty one matches only another, or one member could withhold events.
+// haveSameStart reports whether one batch begins with the other. It must be half as long, or one member could withhold or
+// trickle the events.
 func haveSameStart(a, b *apiv1.WatchEventsResponse) bool {
 	count := min(len(a.Events), len(b.Events))
-	return getFirstSequence(a) == getFirstSequence(b) && (count > 0 || len(a.Events) == len(b.Events)) &&
+	return getFirstSequence(a) == getFirstSequence(b) && 2*count >= max(len(a.Events), len(b.Events)) &&
 		slices.EqualFunc(a.Events[:count], b.Events[:count], (*apiv1.Event).EqualVT)
 }

@@ -20,7 +20,7 @@ import (
 
 var (
 	benchmarkExportPath = flag.String("export", "", "path at which BenchmarkVerifyFullScale keeps its export between runs")
-	benchmarkEpochCount = flag.Int("epochs", 144, "epochs in the export of BenchmarkVerifyFullScale")
+	benchmarkEpochCount = flag.Int("epochs", 144, "epochs of BenchmarkVerifyFullScale and BenchmarkDiskAtFullScale")
 )
 
 // BenchmarkVerifyFullScale verifies one day of 6,000 relays and 40,000 streams with 500 false flags a minute.
@@ -50,10 +50,7 @@ func BenchmarkVerifyFullScale(b *testing.B) {
 
 func writeFullScaleExport(b *testing.B, path string) {
 	ledger := machinetest.NewLedger(b, genesis.DefaultEpochLength, vfs.Default, b.TempDir())
-	runWorkload(b, ledger, workloadConfig{
-		relayCount: 6000, streamCount: 40_000, publisherCount: 1000, epochCount: *benchmarkEpochCount,
-		falseFlagsPerEpoch: 5000, droppersPerEpoch: 20, leaversPerEpoch: 20,
-	})
+	runWorkload(b, ledger, newFullScaleWorkload(*benchmarkEpochCount))
 	export, err := os.Create(path)
 	require.NoError(b, err)
 	ledger.WriteExport(export)

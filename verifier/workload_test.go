@@ -25,7 +25,18 @@ type workloadConfig struct {
 	falseFlagsPerEpoch                      int
 	// Each ejected or leaving relay is replaced by a new one.
 	droppersPerEpoch, leaversPerEpoch int
+	// onEpochEnd may be nil.
+	onEpochEnd func(epoch int)
 }
+
+func newFullScaleWorkload(epochCount int) workloadConfig {
+	return workloadConfig{
+		relayCount: 6000, streamCount: 40_000, publisherCount: 1000, epochCount: epochCount, falseFlagsPerEpoch: 5000, droppersPerEpoch: 20, leaversPerEpoch: 20,
+	}
+}
+
+// countDays scales the deposits and the stakes, which last a day.
+func (c workloadConfig) countDays() uint64 { return uint64(c.epochCount+143) / 144 }
 
 const (
 	presenceReporterCount = 5
@@ -82,6 +93,9 @@ func runWorkload(t testing.TB, ledger *machinetest.Ledger, config workloadConfig
 		repeatEvenly(config.leaversPerEpoch, w.replaceRelay)
 		repeatEvenly(config.publisherCount, w.reportTraffic)
 		repeatEvenly(presenceReporterCount*roundsPerEpoch/roundsPerPresence, w.reportPresence)
+		if round > 0 && round%roundsPerEpoch == 0 && config.onEpochEnd != nil {
+			config.onEpochEnd(round / roundsPerEpoch)
+		}
 	}
 }
 
@@ -106,7 +120,7 @@ func (w *workload) launchNetwork() {
 	orders := make([]*apiv1.StreamOrder, w.config.streamCount)
 	for index := range orders {
 		pay := 300 + w.random.Uint64N(5000)
-		orders[index] = &apiv1.StreamOrder{TotalFunding: pay * 200, Settings: &apiv1.StreamSettings{
+		orders[index] = &apiv1.StreamOrder{TotalFunding: pay * 200 * max(1, w.config.countDays()), Settings: &apiv1.StreamSettings{
 			Name:                       fmt.Sprintf("stream-%d", index+1),
 			PublisherKey:               w.publisherKeys[index%len(w.publisherKeys)].Public().Bytes(),
 			RelayCount:                 uint32(min(5+w.random.ExpFloat64()*6, 30, float64(w.config.relayCount/2))),
@@ -133,7 +147,7 @@ func (w *workload) joinRelay() {
 		NodeKey:       nodeKey.Public().Bytes(),
 		NodeSignature: transaction.SignJoinProof(nodeKey, w.ledger.GetMachine().GetState().GetNetworkID(), w.adminKey.Public()),
 		Address:       fmt.Sprintf("relay%d.invalid:7600", id),
-		Stake:         uint64(1e7 * math.Pow(w.random.Float64()*0.999+0.001, -0.6)),
+		Stake:         uint64(1e7*math.Pow(w.random.Float64()*0.999+0.001, -0.6)) * max(1, w.config.countDays()),
 	}}})
 }
 

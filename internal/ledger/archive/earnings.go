@@ -42,6 +42,7 @@ func (w *recordWriter) addEarnings(settlement *apiv1.Settlement) {
 	}
 	for groupIndex, group := range groups {
 		w.setMessage(encodeKey(earningTable, uint64(groupIndex), settlement.Epoch), group)
+		w.set(encodeKey(epochGroupTable, settlement.Epoch, uint64(groupIndex)), nil)
 	}
 }
 
@@ -75,6 +76,7 @@ func (w *recordWriter) addCourtEvent(sequence uint64, event *apiv1.CourtEvent) {
 	}
 	for key, part := range parts {
 		w.setMessage(encodeKey(courtEventTable, key.groupIndex, key.epoch, sequence), part)
+		w.set(encodeKey(epochGroupTable, key.epoch, key.groupIndex), nil)
 	}
 }
 

@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/figures"
 )
 
-// ListRelayQuality answers request for a network whose highest relay ID is relayCount. A page of one relay covers at
-// most page.Size epochs, so it may be short and still have a successor.
-func (a *Archive) ListRelayQuality(request *apiv1.ListRelayQualityRequest, relayCount int, page Page) (qualities []*apiv1.RelayQuality, nextCursor uint64, err error) {
+// ListRelayQuality answers request. A page of one relay covers at most page.Size epochs, so it may be short and still have a successor.
+func (a *Archive) ListRelayQuality(request *apiv1.ListRelayQualityRequest, page Page) (qualities []*apiv1.RelayQuality, nextCursor uint64, err error) {
 	isExcluded := func(quality *apiv1.RelayQuality) bool {
 		return len(request.Assessments) > 0 && !slices.Contains(request.Assessments, quality.Assessment)
 	}
@@ -25,16 +25,17 @@ func (a *Archive) ListRelayQuality(request *apiv1.ListRelayQualityRequest, relay
 	current := a.getProgress()
 	first, last := resolveEpochs(request.Epochs, 1)
 	epoch, firstID := cmp.Or(page.Cursor>>32, min(last, current.SettledEpoch)), uint32(page.Cursor)
-	for groupIndex := uint64(firstID / relaysPerValue); epoch >= first && groupIndex <= uint64(relayCount/relaysPerValue); groupIndex++ {
-		group, err := a.readQuality(groupIndex, epoch, epoch, func(relayID uint32) bool { return relayID >= firstID })
-		if err != nil {
-			return nil, 0, err
-		}
-		if qualities = append(qualities, slices.DeleteFunc(group, isExcluded)...); len(qualities) > page.Size {
-			return qualities[:page.Size], epoch<<32 | uint64(qualities[page.Size].RelayId), nil
-		}
+	if epoch < first {
+		return nil, 0, nil
 	}
-	return qualities, 0, nil
+	err = a.scan(encodeKey(epochGroupTable, epoch, uint64(firstID/relaysPerValue)), encodeKey(epochGroupTable, epoch, math.MaxUint64), ascending, func(key, _ []byte) (bool, error) {
+		group, err := a.readQuality(decodeNumber(key, 1), epoch, epoch, func(relayID uint32) bool { return relayID >= firstID })
+		if qualities = append(qualities, slices.DeleteFunc(group, isExcluded)...); len(qualities) > page.Size {
+			qualities, nextCursor = qualities[:page.Size], epoch<<32|uint64(qualities[page.Size].RelayId)
+		}
+		return nextCursor == 0, err
+	})
+	return qualities, nextCursor, cmp.Or(a.checkRetainedEpoch(epoch), err)
 }
 
 // readQuality returns the selected relays of one group that have pay or a report, by ascending epoch and relay ID.

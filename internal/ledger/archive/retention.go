@@ -72,6 +72,7 @@ func (a *Archive) pruneIndex(current *progress) error {
 	for _, grouped := range []table{earningTable, chargeTable, courtEventTable, courtIncomeTable} {
 		err = errors.Join(err, a.pruneGroups(batch, grouped, 8, start.Epoch, false))
 	}
+	err = errors.Join(err, batch.DeleteRange(encodeKey(epochGroupTable), encodeKey(epochGroupTable, start.Epoch), nil))
 	// A book's last chunk holds its totals, from which every later statement follows.
 	err = errors.Join(err, a.pruneGroups(batch, bookTable, len(new(Book).encodeKey(0, 0))-1-2*8, uint64(start.TimeMs), true))
 	if err != nil {

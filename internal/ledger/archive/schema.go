@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion changes with the schema. An archive of another version is rebuilt, not migrated.
-const formatVersion = 4
+const formatVersion = 5
 
 // A key is a table byte followed by 8-byte big-endian numbers.
 type table byte
@@ -37,6 +37,7 @@ const (
 	removedStreamTable                   // (stream ID) -> Stream with its last route
 	removedIndexTable                    // (Selector, ID) -> nothing
 	dealTable                            // (session of a key generation, record index) -> nothing
+	epochGroupTable                      // (epoch, relay ID / relaysPerValue) -> nothing, for each group of earningTable or courtEventTable
 )
 
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to

@@ -19,7 +19,7 @@ import (
 
 var updateFixture = flag.Bool("update", false, "rewrite "+fixtureDirectory)
 
-const fixtureDirectory = "testdata/version4"
+const fixtureDirectory = "testdata/version5"
 
 func openDirectory(t *testing.T, directory string) *archive.Archive {
 	opened, err := archive.Open(archive.Config{FS: vfs.Default, Directory: directory, History: newHistory(), Logger: slog.New(slog.DiscardHandler)})

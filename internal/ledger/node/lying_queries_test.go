@@ -3,10 +3,12 @@ package node_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -17,6 +19,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
@@ -146,10 +149,40 @@ func TestLyingNodeMisleadsNoQueryAndNoWatch(t *testing.T) {
 	})
 }
 
-func TestMembersAgreeOnABalanceThatChangesAllTheTime(t *testing.T) {
+type delayedConnection struct {
+	net.Conn
+	writes chan func()
+	delay  time.Duration
+}
+
+func (c *delayedConnection) Write(data []byte) (int, error) {
+	dueAt, copied := time.Now().Add(c.delay), append([]byte(nil), data...)
+	c.writes <- func() { time.Sleep(time.Until(dueAt)); _, _ = c.Conn.Write(copied) }
+	return len(data), nil
+}
+
+// The members are 0, 35 and 70 ms from the reader.
+func TestDistantMembersAgreeOnABalanceThatChangesAllTheTime(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3})
-	recipient, reader := identity.GenerateKey().Public(), cluster.NewClient(identity.PrivateKey{})
+	delays := map[string]time.Duration{}
+	for index := range 3 {
+		delays[cluster.GetMember(protocol.ReplicaID(index+1)).ApiAddress] = time.Duration(index) * 35 * time.Millisecond
+	}
+	reader := cluster.NewClientWith(client.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		delayed := &delayedConnection{connection, make(chan func(), 1024), delays[address]}
+		go func() {
+			for write := range delayed.writes {
+				write()
+			}
+		}()
+		return delayed, nil
+	}})
+	recipient := identity.GenerateKey().Public()
 	ctx, cancel := context.WithCancel(cluster.NewContext())
 	var writers sync.WaitGroup
 	defer writers.Wait()
@@ -164,7 +197,7 @@ func TestMembersAgreeOnABalanceThatChangesAllTheTime(t *testing.T) {
 			}
 		})
 	}
-	for readCount := 0; readCount < 50 || paid.Load() < 500; readCount++ {
+	for readCount := 0; readCount < 10 || paid.Load() < 500; readCount++ {
 		minBalance := paid.Load()
 		balance, err := reader.GetBalance(ctx, recipient)
 		require.NoError(t, err)

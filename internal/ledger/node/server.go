@@ -94,7 +94,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 	errorWriter := connect.NewErrorWriter()
 	limits := config.Limits
 
-	handler = limitRequestBodies(service.exchangeHistoryMarks(handler), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
+	handler = limitRequestBodies(service.exchangeHistoryMarks(service.alignReads(handler)), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
 	connections := newConnectionTable(limits, config.Logger, metrics.refusals.WithLabelValues("connections").Inc)
 	gate, err := overload.NewGate()

@@ -108,6 +108,9 @@ func (s *service) requireQuorum() error {
 
 // passBarrier returns once the local state includes everything that any node acknowledged before the call.
 func (s *service) passBarrier(ctx context.Context) error {
+	if waitOnce, isAligned := ctx.Value(alignedReadContextKey{}).(func() error); isAligned {
+		return waitOnce()
+	}
 	if err := s.requireQuorum(); err != nil {
 		return err
 	}

@@ -178,7 +178,7 @@ func (s *service) ListRelayQuality(ctx context.Context, request *apiv1.ListRelay
 		return nil, newError(connect.CodeNotFound, "relay %d", request.RelayId)
 	}
 	qualities, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.RelayQuality, uint64, error) {
-		return events.ListRelayQuality(request, *relayCount, page)
+		return events.ListRelayQuality(request, page)
 	})
 	return &apiv1.ListRelayQualityResponse{Qualities: qualities, NextPageToken: nextToken}, err
 }

@@ -26,3 +26,11 @@ const (
 func GetHeartbeatInterval(parameters *apiv1.Parameters) time.Duration {
 	return min(max(protocol.GetEpochLength(parameters)/60, time.Second), 5*time.Second)
 }
+
+// AlignedReadHeader, with any value, asks a node to read its state just after the next seal.
+const AlignedReadHeader = "Streamjury-After-Seal"
+
+// GetMaxAlignmentDelay returns how long such a call waits for the seal.
+func GetMaxAlignmentDelay(parameters *apiv1.Parameters) time.Duration {
+	return 2 * time.Duration(parameters.GetRoundMs()) * time.Millisecond
+}

@@ -22,3 +22,10 @@ func (s *State) DisableRule(name string) {
 
 // SetMaxRequestCount lowers the limit of the rules in force.
 func (s *State) SetMaxRequestCount(count int) { s.rules.maxRequestCount = count }
+
+// SkipIDs continues with the IDs of an older network.
+func (s *State) SkipIDs(relayCount, streamCount uint32) {
+	s.relays.lastID += relayCount
+	s.streams.lastID += streamCount
+	s.header.LastRelayId, s.header.LastStreamId = s.relays.lastID, s.streams.lastID
+}

@@ -14,7 +14,7 @@ func (s *State) awaitReportOfPreviousKey(changed *stream) {
 	}
 	key := identity.PublicKey(changed.Record.PreviousPublisherKey)
 	s.publishers[key] = &statepb.PublisherRecord{
-		Key: key.Bytes(), SponsorId: changed.Record.SponsorId, HeartbeatMs: s.publishers[key].GetHeartbeatMs(),
+		Key: key.Bytes(), SponsorId: changed.Record.SponsorId, HeartbeatMs: s.publishers[key].GetHeartbeatMs(), ReleaseEpoch: s.publishers[key].GetReleaseEpoch(),
 		ReportsServiceUntilMs: s.getUnobservedEndMs() + s.getServiceReportDelayMs(),
 	}
 }

@@ -37,6 +37,9 @@ func (s *State) releasePublisher(key identity.PublicKey, sponsorID uint32) {
 	delete(s.streamsByPublisher, key)
 	delete(s.liveStreamCounts, key)
 	s.publishers[key] = &statepb.PublisherRecord{Key: key.Bytes(), SponsorId: sponsorID}
+	if s.rules.version >= removalRulesVersion {
+		s.publishers[key].ReleaseEpoch = s.header.Epoch
+	}
 }
 
 // checkPublisherKey keeps a key to one sponsor, also after its replacement. A publisher selects streams by its key and

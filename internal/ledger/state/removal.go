@@ -1,6 +1,9 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +25,8 @@ const (
 	minRetention = 30 * time.Minute
 	// maxRemovedBytes bounds the relays in the event, and the streams. The rest wait for the next epoch.
 	maxRemovedBytes = 16 << 20
+	// A sponsor keeps minReleasedKeys publisher keys without a stream, and one more for each streamsPerReleasedKey live streams.
+	minReleasedKeys, streamsPerReleasedKey = 64, 16
 )
 
 // removeEndedRecords runs in each seal before its draw. It acts once in the second half of each epoch, away from the settlement,
@@ -36,6 +41,7 @@ func (s *State) removeEndedRecords() {
 	removed := new(apiv1.RecordsRemoved)
 	s.removeStreams(removed)
 	s.removeRelays(removed)
+	s.removePublishers()
 	if len(removed.Streams)+len(removed.Relays) > 0 {
 		header.LastRelayId, header.LastStreamId = s.relays.lastID, s.streams.lastID
 		s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RecordsRemoved{RecordsRemoved: removed}})
@@ -113,6 +119,32 @@ func (s *State) unindexStreams(records []*apiv1.Stream, isRemoved map[protocol.S
 		r.FormerPositions = slices.DeleteFunc(r.FormerPositions, func(former *statepb.StreamPosition) bool { return isRemoved[protocol.StreamID(former.StreamId)] })
 	}
 	s.streams.remove(func(current *stream) bool { return isRemoved[current.getID()] })
+}
+
+// removePublishers forgets the oldest of a sponsor's released keys, but none that can still end a run or report service.
+func (s *State) removePublishers() {
+	released := map[uint32][]*statepb.PublisherRecord{}
+	for key, record := range s.publishers {
+		if s.streamsByPublisher[key] == nil && !s.awaitsReportOfReplacedKey(key) {
+			released[record.SponsorId] = append(released[record.SponsorId], record)
+		}
+	}
+	isRemoved := map[identity.PublicKey]bool{}
+	for sponsorID, records := range released {
+		slices.SortFunc(records, func(a, b *statepb.PublisherRecord) int {
+			return cmp.Or(cmp.Compare(b.ReleaseEpoch, a.ReleaseEpoch), bytes.Compare(a.Key, b.Key))
+		})
+		for _, record := range records[min(len(records), minReleasedKeys+lookUp(s.sponsors, sponsorID).liveStreamCount/streamsPerReleasedKey):] {
+			isRemoved[identity.PublicKey(record.Key)] = true
+		}
+	}
+	for index := 0; index < len(s.streams.elements) && len(isRemoved) > 0; index++ {
+		formerKeys := s.streams.elements[index].FormerPublisherKeys
+		for _, key := range formerKeys[max(0, len(formerKeys)-1-protocol.MaxEarlierKeyCount):] {
+			delete(isRemoved, identity.PublicKey(key))
+		}
+	}
+	maps.DeleteFunc(s.publishers, func(key identity.PublicKey, _ *statepb.PublisherRecord) bool { return isRemoved[key] })
 }
 
 // removeRelays keeps those that late evidence or the court can still pay. It forgets the others' node keys.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,13 +14,15 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 var (
-	churnEpochCount = flag.Int("churn-epochs", 150, "epochs of TestChurnDoesNotGrowTheLiveState; a year has 52560")
-	churnRelayCount = flag.Int("churn-relays", 50, "relays of that test, which has 20 streams for every 3")
+	churnEpochCount   = flag.Int("churn-epochs", 150, "epochs of TestChurnDoesNotGrowTheLiveState; a year has 52560")
+	churnRelayCount   = flag.Int("churn-relays", 50, "relays of that test, which has 20 streams for every 3")
+	skippedEpochCount = flag.Uint("churn-skipped-epochs", 0, "epochs whose IDs that test takes as used before its churn")
 )
 
 func listRemoved(network *statetest.Network) (relayIDs, streamIDs []uint32) {
@@ -35,7 +38,7 @@ func listRemoved(network *statetest.Network) (relayIDs, streamIDs []uint32) {
 }
 
 // startRun gives the run the ID of its stream.
-func startRun(t *testing.T, network *statetest.Network, streamID uint32) {
+func startRun(t *testing.T, network *statetest.Network, publisher identity.PrivateKey, streamID uint32) {
 	start := &apiv1.RunStart{Id: uint64(streamID), LockId: 1, Generation: uint64(runlog.GetMaxGeneration(network.GetTime()))}
 	network.MustSubmit(publisher, &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{{StreamId: streamID, Start: start}}})
 	require.NotEmpty(t, network.GetStreamRuns(protocol.StreamID(streamID)).GetLog().GetRuns())
@@ -66,7 +69,7 @@ func TestRefundedStreamStaysWhileItsPublisherMayRun(t *testing.T) {
 	longRunning := newOrder("quotes", 5, 500, 1<<20)
 	longRunning.Settings.MaxOfflineMs = 2 * time.Hour.Milliseconds()
 	network := launchNetwork(t, 5, largeStake, longRunning)
-	startRun(t, network, 1)
+	startRun(t, network, publisher, 1)
 	network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1, Enabled: true})
 	knownChangeCount := network.GetStatus().ChangeCount
 	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
@@ -112,7 +115,26 @@ func TestJurorWithOwedFeesStaysInTheLiveState(t *testing.T) {
 	require.Nil(t, network.GetRelay(protocol.RelayID(jurorID)))
 }
 
-// churn replaces 2% of the relays and of the streams in each epoch. A tenth of the relays miss a minute in each.
+func TestSponsorKeepsOnlyItsLatestReleasedKeysAndThoseThatARouteLists(t *testing.T) {
+	network := launchNetwork(t, 5, largeStake, newOrder("quotes", 5, 500, 1<<20))
+	network.MustSubmit(sponsor, &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{StreamId: 1, PublisherKey: deriveStreamPublisher(1).Public().Bytes()}}})
+	for _, count := range []int{10, 64} {
+		for range count {
+			id := uint32(network.GetStreamCount() + 1)
+			order := newOrder(fmt.Sprint("stream ", id), 5, 500, 500)
+			order.Settings.PublisherKey = deriveStreamPublisher(id).Public().Bytes()
+			network.CreateStreams(order)
+			network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: id})
+		}
+		network.AdvanceEpochs(5)
+	}
+	require.True(t, network.IsKnownSigner(publisher.Public()), "the replaced key of stream 1 may still end its run")
+	for id := range uint32(74) {
+		require.Equal(t, id >= 10, network.IsKnownSigner(deriveStreamPublisher(id+2).Public()), "key of stream %d", id+2)
+	}
+}
+
+// churn replaces 2% of the relays and of the streams in each epoch. Each stream has a publisher key of its own. A tenth of the relays miss a minute in each.
 type churn struct {
 	*statetest.Network
 	t                   *testing.T
@@ -125,12 +147,19 @@ func (c *churn) addRelay() {
 	c.relayIDs = append(c.relayIDs, uint32(c.MustSubmit(owner, c.NewJoin(1000+c.random.Uint64N(9000)))[0]))
 }
 
+func deriveStreamPublisher(streamID uint32) identity.PrivateKey {
+	return identity.NewKeyFromSeed(sha256.Sum256(fmt.Append(nil, "publisher of stream ", streamID)))
+}
+
 func (c *churn) addStream() {
 	order := newOrder(fmt.Sprintf("stream %09d", c.GetStreamCount()), 5+c.random.Uint32N(5), 100+c.random.Uint64N(900), 1<<24)
+	publisher := deriveStreamPublisher(uint32(c.GetStreamCount() + 1))
+	order.Settings.PublisherKey = publisher.Public().Bytes()
 	id := uint32(c.CreateStreams(order)[0])
+	c.MustSubmit(publisher, &apiv1.ReportPublishRates{})
 	c.streamIDs = append(c.streamIDs, id)
 	c.MustSubmit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{id}, MessagesPerEpoch: []uint64{90}})
-	startRun(c.t, c.Network, id)
+	startRun(c.t, c.Network, publisher, id)
 	counts := slices.Repeat([]uint32{1 + c.random.Uint32N(12)}, int(order.Settings.RelayCount))
 	c.MustSubmit(service, &apiv1.ReportAudiences{Audiences: []*apiv1.Audience{{StreamId: id, SubscriberCounts: counts}}})
 }
@@ -158,7 +187,7 @@ func (c *churn) runEpoch(churnPercent int) {
 		c.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: id})
 		if c.random.IntN(10) > 0 { // The other publishers have crashed.
 			ended := &apiv1.EndedRun{Id: uint64(id), End: &apiv1.RunEnd{LastSequence: c.random.Uint64()}}
-			c.MustSubmit(publisher, &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{{StreamId: id, Ends: []*apiv1.EndedRun{ended}}}})
+			c.MustSubmit(deriveStreamPublisher(id), &apiv1.UpdateRuns{Updates: []*apiv1.RunUpdate{{StreamId: id, Ends: []*apiv1.EndedRun{ended}}}})
 		}
 		c.addStream()
 	}
@@ -188,10 +217,12 @@ func TestChurnDoesNotGrowTheLiveState(t *testing.T) {
 	for range 5 { // The lists of recent pay fill.
 		c.runEpoch(0)
 	}
-	newSize := len(writeSnapshot(t, c.Network))
+	newSize, newHeapMiB := len(writeSnapshot(t, c.Network)), measureHeapMiB()
+	c.SkipIDs(uint32(*skippedEpochCount)*uint32(len(c.relayIDs)/50), uint32(*skippedEpochCount)*uint32(len(c.streamIDs)/50))
 	for range *churnEpochCount {
 		c.runEpoch(2)
 	}
+	t.Logf("the process's heap has %.1f MiB when new, and %.1f afterwards", newHeapMiB, measureHeapMiB())
 	size := len(writeSnapshot(t, forkNetwork(t, c.Network)))
 	t.Logf("the snapshot has %d bytes when new, and %d after %d relay IDs and %d stream IDs", newSize, size, c.GetRelayCount(), c.GetStreamCount())
 	require.LessOrEqual(t, size, newSize*120/100)

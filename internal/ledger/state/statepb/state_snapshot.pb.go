@@ -2470,8 +2470,10 @@ type PublisherRecord struct {
 	HeartbeatMs int64 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// Rules 3. Until then a key that was replaced just after a ledger outage may report the service during it.
 	ReportsServiceUntilMs int64 `protobuf:"varint,4,opt,name=reports_service_until_ms,json=reportsServiceUntilMs,proto3" json:"reports_service_until_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Rules 4. The epoch in which the key lost its last stream.
+	ReleaseEpoch  uint64 `protobuf:"varint,120,opt,name=release_epoch,json=releaseEpoch,proto3" json:"release_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublisherRecord) Reset() {
@@ -2528,6 +2530,13 @@ func (x *PublisherRecord) GetHeartbeatMs() int64 {
 func (x *PublisherRecord) GetReportsServiceUntilMs() int64 {
 	if x != nil {
 		return x.ReportsServiceUntilMs
+	}
+	return 0
+}
+
+func (x *PublisherRecord) GetReleaseEpoch() uint64 {
+	if x != nil {
+		return x.ReleaseEpoch
 	}
 	return 0
 }
@@ -3166,13 +3175,14 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"actionHash\x12#\n" +
 	"\rexpiry_second\x18\x03 \x01(\x03R\fexpirySecond\x128\n" +
 	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\x12.\n" +
-	"\x13is_extension_unpaid\x18\x05 \x01(\bR\x11isExtensionUnpaid\"\x9e\x01\n" +
+	"\x13is_extension_unpaid\x18\x05 \x01(\bR\x11isExtensionUnpaid\"\xc3\x01\n" +
 	"\x0fPublisherRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\x02 \x01(\rR\tsponsorId\x12!\n" +
 	"\fheartbeat_ms\x18\x03 \x01(\x03R\vheartbeatMs\x127\n" +
-	"\x18reports_service_until_ms\x18\x04 \x01(\x03R\x15reportsServiceUntilMs\"@\n" +
+	"\x18reports_service_until_ms\x18\x04 \x01(\x03R\x15reportsServiceUntilMs\x12#\n" +
+	"\rrelease_epoch\x18x \x01(\x04R\freleaseEpoch\"@\n" +
 	"\rUsedAllowance\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +

@@ -848,6 +848,7 @@ func (m *PublisherRecord) CloneVT() *PublisherRecord {
 	r.SponsorId = m.SponsorId
 	r.HeartbeatMs = m.HeartbeatMs
 	r.ReportsServiceUntilMs = m.ReportsServiceUntilMs
+	r.ReleaseEpoch = m.ReleaseEpoch
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2442,6 +2443,9 @@ func (this *PublisherRecord) EqualVT(that *PublisherRecord) bool {
 		return false
 	}
 	if this.ReportsServiceUntilMs != that.ReportsServiceUntilMs {
+		return false
+	}
+	if this.ReleaseEpoch != that.ReleaseEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5266,6 +5270,13 @@ func (m *PublisherRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleaseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ReportsServiceUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportsServiceUntilMs))
 		i--
@@ -6660,6 +6671,9 @@ func (m *PublisherRecord) SizeVT() (n int) {
 	}
 	if m.ReportsServiceUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportsServiceUntilMs))
+	}
+	if m.ReleaseEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13124,6 +13138,25 @@ func (m *PublisherRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportsServiceUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseEpoch", wireType)
+			}
+			m.ReleaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
