@@ -18,7 +18,7 @@ const maxReceiptAttempts = 4
 
 func (s *Subscription) signReceiptLocked(relay RelayID, service subscribercore.Service, receipt *apiv1.Receipt) *apiv1.Receipt {
 	now := s.getTime()
-	receipt.Ticket, receipt.RelayId, receipt.Head, receipt.Websocket = s.ticket, uint32(relay), uint64(s.core.GetHead()), s.request.UseWebSocket
+	receipt.RelayId, receipt.Head, receipt.Websocket = uint32(relay), uint64(s.core.GetHead()), s.request.UseWebSocket
 	receipt.ReceivedCount, receipt.MissedCount = uint32(min(service.ReceivedCount, math.MaxUint32)), uint32(min(service.MissedCount, math.MaxUint32))
 	receipt.Unavailable, receipt.SignedAtMs = service.IsUnavailable, now.Add(s.grant.clockOffset).UnixMilli()
 	if link, exists := s.links[relay]; exists {
@@ -36,12 +36,12 @@ func (s *Subscription) answerProbe(relay RelayID, nonce []byte) *apiv1.Receipt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stats.Receipts++
-	return s.signReceiptLocked(relay, s.core.GetService(relay), &apiv1.Receipt{Nonce: nonce})
+	return s.signReceiptLocked(relay, s.core.GetService(relay), &apiv1.Receipt{Ticket: s.ticket, Nonce: nonce})
 }
 
 func (s *Subscription) newLossReportLocked(service subscribercore.Service) *apiv1.Receipt {
 	s.stats.LossReports++
-	return s.signReceiptLocked(s.stats.PrimaryRelay, service, &apiv1.Receipt{ReportRight: s.grant.GetReportRight()})
+	return s.signReceiptLocked(s.stats.PrimaryRelay, service, &apiv1.Receipt{Ticket: s.grant.GetTicket(), ReportRight: s.grant.GetReportRight()})
 }
 
 func (s *Subscription) drawReceiptLocked(relay RelayID, claim subscribercore.Claim) {

@@ -43,7 +43,7 @@ type Ticket struct {
 	// The sponsor holds no relay liable for this stage, and a full relay closes it first.
 	BestEffort    bool           `protobuf:"varint,80,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
 	EarlierStages []*TicketStage `protobuf:"bytes,81,rep,name=earlier_stages,json=earlierStages,proto3" json:"earlier_stages,omitempty"`
-	// The hash of the next stage, or 16 random bytes. A stage's hash covers its three terms and its next_hash.
+	// The hash of the next stage, or of a secret. A stage's hash covers its three terms and its next_hash.
 	NextHash []byte `protobuf:"bytes,82,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"`
 	// Lets a relay recognize the ticket once the sponsor has revoked its account, and not before.
 	RevocationTag uint64 `protobuf:"fixed64,83,opt,name=revocation_tag,json=revocationTag,proto3" json:"revocation_tag,omitempty"`
@@ -220,13 +220,15 @@ func (x *TicketStage) GetBestEffort() bool {
 }
 
 // ReportRight lets one subscriber key report loss at the primary relay of its slot. The primary never sees it.
+// It is valid with Grant.ticket, whose chain it completes.
 type ReportRight struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ExpiresAtMs int64                  `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	// By the sponsor's service key, over the stream's scope, the slot, the subscriber key and the expiry.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 16 bytes of its SHA-256 are the next_hash of the chain's last stage.
+	Secret []byte `protobuf:"bytes,80,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The expiry of the chain's long stage, or 0 if it has none.
+	LongExpiresAtMs int64 `protobuf:"varint,81,opt,name=long_expires_at_ms,json=longExpiresAtMs,proto3" json:"long_expires_at_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportRight) Reset() {
@@ -259,18 +261,18 @@ func (*ReportRight) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_ticket_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ReportRight) GetExpiresAtMs() int64 {
+func (x *ReportRight) GetSecret() []byte {
 	if x != nil {
-		return x.ExpiresAtMs
-	}
-	return 0
-}
-
-func (x *ReportRight) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
+		return x.Secret
 	}
 	return nil
+}
+
+func (x *ReportRight) GetLongExpiresAtMs() int64 {
+	if x != nil {
+		return x.LongExpiresAtMs
+	}
+	return 0
 }
 
 // Receipt is a subscriber's statement about one relay. It answers a Probe or, without a nonce, reports loss.
@@ -626,10 +628,10 @@ const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"batchLimit\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1f\n" +
 	"\vbest_effort\x18\x03 \x01(\bR\n" +
-	"bestEffort\"O\n" +
-	"\vReportRight\x12\"\n" +
-	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x03\n" +
+	"bestEffort\"^\n" +
+	"\vReportRight\x12\x16\n" +
+	"\x06secret\x18P \x01(\fR\x06secret\x12+\n" +
+	"\x12long_expires_at_ms\x18Q \x01(\x03R\x0flongExpiresAtMsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xb6\x03\n" +
 	"\aReceipt\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x12\x14\n" +

@@ -89,11 +89,11 @@ func (m *ReportRight) CloneVT() *ReportRight {
 		return (*ReportRight)(nil)
 	}
 	r := new(ReportRight)
-	r.ExpiresAtMs = m.ExpiresAtMs
-	if rhs := m.Signature; rhs != nil {
+	r.LongExpiresAtMs = m.LongExpiresAtMs
+	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Signature = tmpBytes
+		r.Secret = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -293,10 +293,10 @@ func (this *ReportRight) EqualVT(that *ReportRight) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.ExpiresAtMs != that.ExpiresAtMs {
+	if string(this.Secret) != string(that.Secret) {
 		return false
 	}
-	if string(this.Signature) != string(that.Signature) {
+	if this.LongExpiresAtMs != that.LongExpiresAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -631,17 +631,21 @@ func (m *ReportRight) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Signature) > 0 {
-		i -= len(m.Signature)
-		copy(dAtA[i:], m.Signature)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Signature)))
+	if m.LongExpiresAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongExpiresAtMs))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
-	if m.ExpiresAtMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
+	if len(m.Secret) > 0 {
+		i -= len(m.Secret)
+		copy(dAtA[i:], m.Secret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Secret)))
 		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -979,12 +983,12 @@ func (m *ReportRight) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.ExpiresAtMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
-	}
-	l = len(m.Signature)
+	l = len(m.Secret)
 	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LongExpiresAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LongExpiresAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1544,28 +1548,9 @@ func (m *ReportRight) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ReportRight: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAtMs", wireType)
-			}
-			m.ExpiresAtMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiresAtMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
+		case 80:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1592,11 +1577,30 @@ func (m *ReportRight) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Signature = append(m.Signature[:0], dAtA[iNdEx:postIndex]...)
-			if m.Signature == nil {
-				m.Signature = []byte{}
+			m.Secret = append(m.Secret[:0], dAtA[iNdEx:postIndex]...)
+			if m.Secret == nil {
+				m.Secret = []byte{}
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongExpiresAtMs", wireType)
+			}
+			m.LongExpiresAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongExpiresAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,12 +22,12 @@ func TestTicketsMatchVersion3Vectors(t *testing.T) {
 	stream := ticket.NewStream(network, route)
 	terms := ticket.NewTerms(8, subscriberKey.Public(), 17, 9)
 	terms.LongExpiry = 26
-	held := stream.IssueChain(serviceKey, terms)[len(terms.Limits)+1]
+	chain := stream.IssueChain(serviceKey, terms)
+	unlimited, held := chain[len(terms.Limits)], chain[len(terms.Limits)+1]
 	report := &apiv1.Receipt{
-		Ticket: held, RelayId: 10, ReceivedCount: 11, MissedCount: 12, Head: 13, SignedAtMs: 14, SubscriptionAgeMs: 15, Unavailable: true, Websocket: true,
-		ReportRight: &apiv1.ReportRight{ExpiresAtMs: 16},
+		Ticket: unlimited, RelayId: 10, ReceivedCount: 11, MissedCount: 12, Head: 13, SignedAtMs: 14, SubscriptionAgeMs: 15, Unavailable: true, Websocket: true,
+		ReportRight: stream.NewReportRight(serviceKey, unlimited, held),
 	}
-	stream.SignReportRight(serviceKey, held, report.ReportRight)
 	stream.SignReceipt(subscriberKey, report)
 	receipt := &apiv1.WithholdingReceipt{
 		Ticket: held, RelayId: 18, Epoch: 19, DurationMs: 20, LossMillionths: 21, OutageMillionths: 22, OutageMs: 23, MinReceiptMillionths: 24, LostMessageCount: 25,

@@ -26,9 +26,8 @@ func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
 	newReport := func(alter func(*apiv1.Receipt)) *apiv1.Receipt {
 		report := &apiv1.Receipt{
 			Ticket: stream.Issue(serviceKey, 0, subscriberKey.Public(), 2_000_000), RelayId: 7, MissedCount: 1, SignedAtMs: now.UnixMilli(),
-			ReportRight: &apiv1.ReportRight{ExpiresAtMs: 2_000_000},
 		}
-		stream.SignReportRight(serviceKey, report.Ticket, report.ReportRight)
+		report.ReportRight = stream.NewReportRight(serviceKey, report.Ticket, nil)
 		alter(report)
 		stream.SignReceipt(subscriberKey, report)
 		return report

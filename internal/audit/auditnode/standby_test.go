@@ -63,9 +63,9 @@ func (g *sentinelGroup) newReport() *apiv1.Receipt {
 	stream, subscriberKey, expiry := ticket.NewStream(protocol.NetworkID{}, g.snapshot.Routes[5]), identity.GenerateKey(), time.Now().Add(time.Hour)
 	report := &apiv1.Receipt{
 		Ticket: stream.Issue(g.serviceKey, 0, subscriberKey.Public(), protocol.NewTimestamp(expiry)), RelayId: 7, MissedCount: 1,
-		SignedAtMs: time.Now().UnixMilli(), ReportRight: &apiv1.ReportRight{ExpiresAtMs: expiry.UnixMilli()},
+		SignedAtMs: time.Now().UnixMilli(),
 	}
-	stream.SignReportRight(g.serviceKey, report.Ticket, report.ReportRight)
+	report.ReportRight = stream.NewReportRight(g.serviceKey, report.Ticket, nil)
 	stream.SignReceipt(subscriberKey, report)
 	return report
 }

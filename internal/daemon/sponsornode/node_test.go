@@ -29,6 +29,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/sponsor/granting"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
@@ -147,7 +148,7 @@ func TestGrantEndsWithItsToken(t *testing.T) {
 	require.Zero(t, short.MinReceiptMillionths)
 
 	long := n.requireGrant(n.newSession(n.sponsor.Key), n.newToken(100*time.Hour, 50))
-	require.Equal(t, long.TimeMs+issuer.MaxTicketLifetime.Milliseconds(), long.LongTicket.ExpiresAtMs)
+	require.Equal(t, long.TimeMs+granting.MaxTicketLifetime.Milliseconds(), long.LongTicket.ExpiresAtMs)
 	require.True(t, long.LongTicket.BestEffort)
 	require.InDelta(t, 25, len(long.PayloadKeys), 1)
 	require.Positive(t, long.MinReceiptMillionths)

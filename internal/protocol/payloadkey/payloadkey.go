@@ -131,8 +131,11 @@ func (s Secret) DeriveKeys(scope protocol.StreamScope, first, last Hour) (firstI
 		expander.Write(append(binary.BigEndian.AppendUint32(info, uint32(first)+uint32(index)), 1))
 		expander.Sum(keys[index][:0])
 	}
-	return ID(binary.BigEndian.Uint32(s.salt[:]))<<32 | ID(first), keys
+	return s.GetKeyID(first), keys
 }
+
+// GetKeyID returns the ID of each stream's key for hour.
+func (s Secret) GetKeyID(hour Hour) ID { return ID(binary.BigEndian.Uint32(s.salt[:]))<<32 | ID(hour) }
 
 func deriveKey(secret, salt []byte, info string) Key {
 	derived, _ := hkdf.Key(sha256.New, secret, salt, info, KeySize) // Fails only for a much longer output.

@@ -1,6 +1,7 @@
 package ticket
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -88,17 +89,45 @@ func (s Stream) encodeChain(ticket *apiv1.Ticket) []byte {
 	return append(append(payload, hash...), ticket.GetSubscriberKey()...)
 }
 
+// deriveSecret returns the secret whose hash ends a chain. The terms are guessable, so only that keeps a relay from
+// recomputing the hidden stages. Each renewal has another, or an unchanged hash would show the relay a hidden long stage.
+func (s Stream) deriveSecret(serviceKey identity.PrivateKey, subscriberKey []byte, slot protocol.Slot, expiry protocol.Timestamp) []byte {
+	seed := serviceKey.Seed()
+	input := append(append(append(append(make([]byte, 0, 160), seed[:]...), "streamjury/v3/ticket-chain"...), s.Scope[:]...), subscriberKey...)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, uint64(slot)), uint64(expiry)))
+	return digest[:hashSize]
+}
+
+// hashSecret has a shorter input than hashStage, so no stage is a secret.
+func hashSecret(secret []byte) []byte {
+	digest := sha256.Sum256(secret)
+	return digest[:hashSize]
+}
+
+
+// NewReportRight returns the right that goes with ticket. long is the next stage, or nil if ticket is the last.
+func (s Stream) NewReportRight(serviceKey identity.PrivateKey, ticket, long *apiv1.Ticket) *apiv1.ReportRight {
+	secret := s.deriveSecret(serviceKey, ticket.GetSubscriberKey(), protocol.Slot(ticket.GetSlot()), protocol.Timestamp(ticket.GetExpiresAtMs()))
+	return &apiv1.ReportRight{Secret: secret, LongExpiresAtMs: long.GetExpiresAtMs()}
+}
+
+// isReportRight takes an authenticated ticket. The long stage is best effort, so a right expires with the stage before it.
+func isReportRight(right *apiv1.ReportRight, ticket *apiv1.Ticket) bool {
+	hash := hashSecret(right.GetSecret())
+	if right.GetLongExpiresAtMs() != 0 {
+		hash = hashStage(&apiv1.TicketStage{ExpiresAtMs: right.GetLongExpiresAtMs(), BestEffort: true}, hash)
+	}
+	return len(right.GetSecret()) == hashSize && !ticket.GetBestEffort() && bytes.Equal(hash, ticket.GetNextHash())
+}
+
 // IssueChain returns a ticket for each stage of terms, in the order in which the holder shows them. terms must have a
 // stage. The tickets share memory.
 func (s Stream) IssueChain(serviceKey identity.PrivateKey, terms Terms) []*apiv1.Ticket {
-	// The terms are guessable, so only a secret last hash keeps a relay from recomputing the hidden stages.
-	seed, stages := serviceKey.Seed(), terms.listStages()
-	secret := sha256.Sum256(slices.Concat(seed[:], []byte("streamjury/v3/ticket-chain"), s.Scope[:], terms.Subscriber[:]))
-	if terms.RevocationTag == 0 {
-		terms.RevocationTag = binary.BigEndian.Uint64(secret[hashSize:])
+	stages := terms.listStages()
+	if terms.RevocationTag == 0 { // It is the same in each chain of one key, as an account's is.
+		terms.RevocationTag = binary.BigEndian.Uint64(s.deriveSecret(serviceKey, terms.Subscriber[:], 0, 0))
 	}
-	// Each chain of one key gets another last hash.
-	nextHash := hashStage(stages[len(stages)-1], binary.BigEndian.AppendUint64(secret[:hashSize:hashSize], uint64(terms.Slot)))
+	nextHash := hashSecret(s.deriveSecret(serviceKey, terms.Subscriber[:], terms.Slot, terms.Expiry))
 	tickets, subscriberKey := make([]*apiv1.Ticket, len(stages)), terms.Subscriber.Bytes()
 	for index, stage := range slices.Backward(stages) {
 		tickets[index] = &apiv1.Ticket{

@@ -59,16 +59,53 @@ func TestAuditorsStageDiffersFromASubscribersOnlyInSecretValues(t *testing.T) {
 func TestReportWithTheLongestTicketIsWithinTheSizeLimit(t *testing.T) {
 	key := identity.GenerateKey()
 	stream, terms := ticket.Stream{ID: math.MaxUint32, ServiceKeys: []identity.PublicKey{key.Public()}}, ticket.NewTerms(1, key.Public(), math.MaxUint32, math.MaxInt64-1)
-	terms.LongExpiry, terms.IsBestEffort = math.MaxInt64, true
+	terms.LongExpiry = math.MaxInt64
 	chain := stream.IssueChain(key, terms)
 	report := &apiv1.Receipt{
-		Ticket: chain[len(chain)-1], RelayId: math.MaxUint32, ReceivedCount: math.MaxUint32, MissedCount: math.MaxUint32, Head: math.MaxUint64, SignedAtMs: -1,
-		SubscriptionAgeMs: -1, Unavailable: true, Websocket: true, ReportRight: &apiv1.ReportRight{ExpiresAtMs: math.MaxInt64},
+		Ticket: chain[len(chain)-2], RelayId: math.MaxUint32, ReceivedCount: math.MaxUint32, MissedCount: math.MaxUint32, Head: math.MaxUint64, SignedAtMs: -1,
+		SubscriptionAgeMs: -1, Unavailable: true, Websocket: true, ReportRight: stream.NewReportRight(key, chain[len(chain)-2], chain[len(chain)-1]),
 	}
-	stream.SignReportRight(key, report.Ticket, report.ReportRight)
 	stream.SignReceipt(key, report)
 	_, err := stream.VerifyReceipt(report, 0)
 	require.NoError(t, err)
+
+	report.Ticket, report.Nonce, report.ReportRight = chain[len(chain)-1], make([]byte, ticket.MaxNonceSize), nil
+	stream.SignReceipt(key, report)
+	_, err = stream.VerifyReceipt(report, 0)
+	require.NoError(t, err, "the answer to a probe")
+}
+
+func TestReportRightEndsWithItsTicket(t *testing.T) {
+	issueChain := func(expiry protocol.Timestamp) (unlimited, long *apiv1.Ticket) {
+		terms := ticket.NewTerms(1, subscriberKey.Public(), 2, expiry)
+		terms.LongExpiry = 9000
+		chain := stream.IssueChain(serviceKey, terms)
+		return chain[len(chain)-2], chain[len(chain)-1]
+	}
+	verifyReport := func(shown *apiv1.Ticket, right *apiv1.ReportRight) error {
+		report := &apiv1.Receipt{Ticket: shown, ReportRight: right}
+		stream.SignReceipt(subscriberKey, report)
+		_, err := stream.VerifyReceipt(report, 0)
+		return err
+	}
+	first, long := issueChain(1000)
+	renewed, _ := issueChain(2000)
+	right := stream.NewReportRight(serviceKey, first, long)
+	require.NoError(t, verifyReport(first, right))
+	require.ErrorIs(t, verifyReport(renewed, right), ticket.ErrInvalid)
+	require.ErrorIs(t, verifyReport(long, &apiv1.ReportRight{Secret: right.Secret}), ticket.ErrInvalid)
+	require.ErrorIs(t, verifyReport(first, &apiv1.ReportRight{Secret: long.NextHash, LongExpiresAtMs: 9000}), ticket.ErrInvalid, "a holder without the right knows that hash")
+}
+
+// An auditor's chain has no long stage, so its hash changes with each expiry.
+func TestRenewalUnderOneTokenChangesTheNextHash(t *testing.T) {
+	var hashes [][]byte
+	for _, expiry := range []protocol.Timestamp{1000, 2000} {
+		terms := ticket.NewTerms(1, subscriberKey.Public(), 2, expiry)
+		terms.LongExpiry = 9000
+		hashes = append(hashes, stream.IssueChain(serviceKey, terms)[len(terms.Limits)].GetNextHash())
+	}
+	require.NotEqual(t, hashes[0], hashes[1])
 }
 
 func TestOnlyThePublishersProgressAdvancesASeries(t *testing.T) {

@@ -9,10 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
-const (
-	receiptDomain     identity.Domain = "receipt.2"
-	reportRightDomain identity.Domain = "report-right"
-)
+const receiptDomain identity.Domain = "receipt.2"
 
 // MaxNonceSize is the longest probe nonce that a subscriber signs.
 const MaxNonceSize = 32
@@ -39,16 +36,6 @@ func (s Stream) encodeReceipt(receipt *apiv1.Receipt) []byte {
 		flags |= 2
 	}
 	return append(append(payload, flags), receipt.GetNonce()...)
-}
-
-// The signed payload is the ticket's payload with the right's expiry (80).
-func (s Stream) encodeReportRight(ticket *apiv1.Ticket, right *apiv1.ReportRight) []byte {
-	return s.encodeHolder(ticket, right.GetExpiresAtMs())
-}
-
-// SignReportRight sets right.Signature, which is valid with any ticket of the same slot and subscriber key.
-func (s Stream) SignReportRight(serviceKey identity.PrivateKey, ticket *apiv1.Ticket, right *apiv1.ReportRight) {
-	right.Signature = serviceKey.Sign(reportRightDomain, s.Network, s.encodeReportRight(ticket, right))
 }
 
 // reportersPerRelay is the expected number of report rights for one relay. It bounds the traffic of reports, and a
@@ -93,11 +80,10 @@ func (s Stream) VerifyReceipt(receipt *apiv1.Receipt, now protocol.Timestamp) (i
 	if len(receipt.GetNonce()) > 0 {
 		return subscriber, nil
 	}
-	right := receipt.GetReportRight()
-	if !s.isSignedByIssuer(reportRightDomain, s.encodeReportRight(receipt.GetTicket(), right), right.GetSignature()) {
+	if !isReportRight(receipt.GetReportRight(), receipt.GetTicket()) {
 		return identity.PublicKey{}, fmt.Errorf("%w: subscriber key %s has no report right", ErrInvalid, subscriber)
 	}
-	return subscriber, checkExpiry(right.GetExpiresAtMs(), now)
+	return subscriber, nil
 }
 
 // ListRelays returns the relays of route in the order of slot, without vacant positions: the primary, then the backups.

@@ -25,7 +25,7 @@ const (
 var (
 	// ErrInvalid reports a malformed or forged ticket, proof, receipt, release or endorsement.
 	ErrInvalid = errors.New("invalid ticket")
-	// ErrExpired reports a genuine ticket or report right past its expiry.
+	// ErrExpired reports a genuine ticket past its expiry.
 	ErrExpired = errors.New("ticket expired")
 )
 
@@ -48,15 +48,11 @@ func NewStream(network protocol.NetworkID, route *apiv1.StreamRoute) Stream {
 }
 
 // The signed payload is scope (32) | slot (8) | expiry (8) | subscriber key (32), with big-endian integers.
-func (s Stream) encodeHolder(ticket *apiv1.Ticket, expiresAtMs int64) []byte {
+func (s Stream) encodeTicket(ticket *apiv1.Ticket) []byte {
 	payload := append(make([]byte, 0, 160), s.Scope[:]...)
 	payload = binary.BigEndian.AppendUint64(payload, ticket.GetSlot())
-	payload = binary.BigEndian.AppendUint64(payload, uint64(expiresAtMs))
+	payload = binary.BigEndian.AppendUint64(payload, uint64(ticket.GetExpiresAtMs()))
 	return append(payload, ticket.GetSubscriberKey()...)
-}
-
-func (s Stream) encodeTicket(ticket *apiv1.Ticket) []byte {
-	return s.encodeHolder(ticket, ticket.GetExpiresAtMs())
 }
 
 func (s Stream) isSignedByIssuer(domain identity.Domain, payload, signature []byte) bool {

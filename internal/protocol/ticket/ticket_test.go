@@ -21,8 +21,8 @@ var (
 )
 
 func newReport() *apiv1.Receipt {
-	report := &apiv1.Receipt{Ticket: stream.Issue(serviceKey, 6, subscriberKey.Public(), 1000), RelayId: 7, ReportRight: &apiv1.ReportRight{ExpiresAtMs: 500}}
-	stream.SignReportRight(serviceKey, report.Ticket, report.ReportRight)
+	report := &apiv1.Receipt{Ticket: stream.Issue(serviceKey, 6, subscriberKey.Public(), 1000), RelayId: 7}
+	report.ReportRight = stream.NewReportRight(serviceKey, report.Ticket, nil)
 	stream.SignReceipt(subscriberKey, report)
 	return report
 }
@@ -33,7 +33,7 @@ func TestTicketAndReportRightExpire(t *testing.T) {
 	require.Equal(t, subscriberKey.Public(), subscriber)
 	_, err = stream.Verify(newReport().GetTicket(), 1000)
 	require.ErrorIs(t, err, ticket.ErrExpired)
-	_, err = stream.VerifyReceipt(newReport(), 500)
+	_, err = stream.VerifyReceipt(newReport(), 1000)
 	require.ErrorIs(t, err, ticket.ErrExpired)
 }
 
@@ -63,7 +63,7 @@ func TestReceiptSignaturesCoverEveryField(t *testing.T) {
 		"unavailable":    func(r *apiv1.Receipt) { r.Unavailable = true },
 		"websocket":      func(r *apiv1.Receipt) { r.Websocket = true },
 		"right":          func(r *apiv1.Receipt) { r.ReportRight = nil },
-		"right's expiry": func(r *apiv1.Receipt) { r.ReportRight.ExpiresAtMs++ },
+		"right's expiry": func(r *apiv1.Receipt) { r.ReportRight.LongExpiresAtMs++ },
 		"padding":        func(r *apiv1.Receipt) { r.ProtoReflect().SetUnknown(make([]byte, 400)) },
 		"signer":         func(r *apiv1.Receipt) { stream.SignReceipt(otherKey, r) },
 	} {

@@ -13,6 +13,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sponsor/granting"
 )
 
 const (
@@ -125,7 +126,7 @@ func (v *tokenVerifier) authorizeStream(ctx context.Context, token, streamName s
 
 func (a Access) authenticateToken(ctx context.Context, token string, now time.Time) (Claims, error) {
 	if a.IsPublic {
-		return Claims{Streams: []string{"*"}, Expiry: now.Add(MaxTicketLifetime)}, nil
+		return Claims{Streams: []string{"*"}, Expiry: now.Add(granting.MaxTicketLifetime)}, nil
 	}
 	if token == "" {
 		return Claims{}, connect.NewError(connect.CodeUnauthenticated, errors.New("a token from the sponsor is required"))

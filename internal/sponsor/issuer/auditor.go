@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/sponsor/granting"
 )
 
 const (
@@ -57,29 +57,24 @@ func newAuditorTable(ledger *client.Client, epochLength time.Duration) *auditorT
 }
 
 // findSeatBudget returns the budget of the seats of nodeKey on the current panel of an open case against accused.
-func (t *auditorTable) findSeatBudget(ctx context.Context, nodeKey identity.PublicKey, id protocol.CaseID, accused protocol.RelayID) (auditBudget, error) {
+func (t *auditorTable) findSeatBudget(ctx context.Context, nodeKey identity.PublicKey, id protocol.CaseID, accused protocol.RelayID) (granting.AuditBudget, error) {
 	// The list of relays is shared, so a caller must not be able to abort it by disconnecting.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
 	defer cancel()
 	juror, err := t.identifyAuditor(ctx, nodeKey)
 	if err != nil {
-		return auditBudget{}, err
+		return granting.AuditBudget{}, err
 	}
 	if !juror.requests.Allow() {
-		return auditBudget{}, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("relay %d is past its %d requests an epoch", juror.relay, seatRequestsPerEpoch))
+		return granting.AuditBudget{}, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("relay %d is past its %d requests an epoch", juror.relay, seatRequestsPerEpoch))
 	}
 	record, err := t.ledger.GetCase(ctx, id)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return auditBudget{}, connect.NewError(connect.CodeUnavailable, err)
+		return granting.AuditBudget{}, connect.NewError(connect.CodeUnavailable, err)
 	}
-	budget, seatCount := auditBudget{budgetID: budgetID{juror.relay, id, len(record.GetPanels()) - 1}}, 0
-	if budget.panelIndex >= 0 {
-		panel := record.GetPanels()[budget.panelIndex]
-		seatCount = len(slices.DeleteFunc(panel.GetSeats(), func(holder uint32) bool { return holder != uint32(juror.relay) }))
-		budget.capacity = float64(seatCount) * float64(panel.GetSeatMessageBudget())
-	}
-	if seatCount == 0 || record.GetAccusedId() != uint32(accused) || record.GetStatus() == apiv1.CaseStatus_CASE_STATUS_CLOSED {
-		return auditBudget{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("relay %d has no seat in an open case %d against relay %d", juror.relay, id, accused))
+	budget, isSeated := granting.GetSeatBudget(record, juror.relay, accused)
+	if !isSeated {
+		return granting.AuditBudget{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("relay %d has no seat in an open case %d against relay %d", juror.relay, id, accused))
 	}
 	return budget, nil
 }

@@ -25,7 +25,7 @@ const (
 	resendInterval = 500 * time.Millisecond
 )
 
-// ticket eventQueue holds the ticket events that the counter has not confirmed. It is safe for concurrent use.
+// eventQueue holds the ticket events that the counter has not confirmed. It is safe for concurrent use.
 type eventQueue struct {
 	mutex  sync.Mutex
 	events []*apiv1.TicketEvent
@@ -111,7 +111,7 @@ func (i *Issuer) sendEvents(ctx context.Context) {
 			continue
 		}
 		queued, dueStreams = i.events.removeEvents(len(request.Events)), dueStreams[len(request.StreamIds):]
-		if i.placer.ApplyTerms(response, queued, len(routes.getIssuerAddresses())); len(queued) >= maxSentEvents {
+		if i.planner.ApplyTerms(response, queued, len(routes.getIssuerAddresses())); len(queued) >= maxSentEvents {
 			continue
 		}
 		if _ = retry.Sleep(ctx, minSendInterval); len(queued)+len(dueStreams) == 0 {

@@ -75,7 +75,7 @@ func (i *Issuer) hasPublisherStopped(ctx context.Context, route *apiv1.StreamRou
 func (i *Issuer) fetchSigningTime(ctx context.Context, route *apiv1.StreamRoute, relay *apiv1.RelayEndpoint) (time.Time, error) {
 	key := identity.GenerateKey()
 	connection, ack, err := relayclient.Subscribe(ctx, i.config.Dial, relay, i.network, key, &apiv1.Subscribe{
-		Ticket: ticket.NewStream(i.network, route).Issue(i.config.ServiceKey, 0, key.Public(), i.getTime().Add(headTimeout+minTicketLifetime)),
+		Ticket: ticket.NewStream(i.network, route).Issue(i.config.ServiceKey, 0, key.Public(), i.getTime().Add(headTimeout+ticket.MinLifetime)),
 		Mode:   &apiv1.SetMode{Start: apiv1.Start_START_REPAIR_ONLY},
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,32 +18,29 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
-	"github.com/streamjury/streamjury/internal/protocol/revocation"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/sponsor/claims"
+	"github.com/streamjury/streamjury/internal/sponsor/granting"
 	"github.com/streamjury/streamjury/internal/sponsor/secretstore"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
 const (
-	// MaxTicketLifetime is the default and the largest Config.TicketLifetime.
-	MaxTicketLifetime = revocation.KeyPeriod
-	// DefaultMaxTicketsPerSubject bounds one account's subscriptions that count on one stream.
-	DefaultMaxTicketsPerSubject = 64
-	// DefaultMaxTickets bounds the subscriptions that the counter holds, which take about 500 bytes each.
-	DefaultMaxTickets = 16_000_000
-
 	// ledgerTimeout is below a subscriber's request timeout, so that the subscriber learns the cause.
 	ledgerTimeout = 3 * time.Second
 	// maxCachedSecrets exceeds the number of publisher keys that a sponsor is likely to have; a miss costs 0.1 ms.
 	maxCachedSecrets = 4096
+	// maxCachedKeyRanges takes about 16 MB; a miss costs a tenth of a grant.
+	maxCachedKeyRanges = 16 << 10
 )
 
 // Config configures an Issuer. Zero limits select the defaults.
@@ -76,22 +74,27 @@ type Config struct {
 
 // Issuer implements apiv1connect.IssuerServiceHandler.
 type Issuer struct {
-	config       Config
-	network      protocol.NetworkID
-	epochLength  time.Duration
-	hasher       keyedHasher
-	placer       *audience.Placer
-	counter      *audience.Counter
-	auditors     *auditorTable
-	budgets      *budgetTable
-	auditTickets *auditTicketTable
-	claims       *claims.Store
-	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
-	tickets      *prometheus.CounterVec
+	config      Config
+	network     protocol.NetworkID
+	epochLength time.Duration
+	planner     *granting.Planner
+	counter     *audience.Counter
+	auditors    *auditorTable
+	claims      *claims.Store
+	secrets     *lru.Cache[identity.PublicKey, payloadkey.Secret]
+	payloadKeys *lru.Cache[payloadKeyRange, []payloadkey.Key]
+	tickets     *prometheus.CounterVec
 
 	events   eventQueue
 	election election
 	listings *listingSchedule
+
+	// sentinels selects the size of a peer's budget.
+	sentinels sentinelCheck
+	// keeperFailures maps the address of another issuer to the time.Time of its last failure.
+	keeperFailures sync.Map
+	// unchargedReceipts counts the calls with a withholding receipt that the ledger's audit budget has not paid for.
+	unchargedReceipts atomic.Uint64
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
@@ -104,19 +107,20 @@ func New(config Config) (*Issuer, error) {
 	if err := config.Access.validate(); err != nil {
 		return nil, err
 	}
-	config.TicketLifetime = cmp.Or(config.TicketLifetime, MaxTicketLifetime)
-	config.MaxTicketsPerSubject = cmp.Or(config.MaxTicketsPerSubject, DefaultMaxTicketsPerSubject)
-	config.MaxTickets = cmp.Or(config.MaxTickets, DefaultMaxTickets)
-	if config.TicketLifetime < minTicketLifetime || config.TicketLifetime > MaxTicketLifetime {
-		return nil, fmt.Errorf("%w: ticket_lifetime is %s, expected %s to %s", ErrInvalidSetting, config.TicketLifetime, minTicketLifetime, MaxTicketLifetime)
+	config.TicketLifetime = cmp.Or(config.TicketLifetime, granting.MaxTicketLifetime)
+	config.MaxTicketsPerSubject = cmp.Or(config.MaxTicketsPerSubject, granting.DefaultMaxAccountSubscriptions)
+	config.MaxTickets = cmp.Or(config.MaxTickets, granting.DefaultMaxSubscriptions)
+	if config.TicketLifetime < ticket.MinLifetime || config.TicketLifetime > granting.MaxTicketLifetime {
+		return nil, fmt.Errorf("%w: ticket_lifetime is %s, expected %s to %s", ErrInvalidSetting, config.TicketLifetime, ticket.MinLifetime, granting.MaxTicketLifetime)
 	}
 	epochLength := protocol.GetEpochLength(config.Ledger.Genesis().GetParameters())
 	secrets, _ := lru.New[identity.PublicKey, payloadkey.Secret](maxCachedSecrets) // It fails only for a size below 1.
+	payloadKeys, _ := lru.New[payloadKeyRange, []payloadkey.Key](maxCachedKeyRanges)
 	issuer := &Issuer{
-		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey), budgets: newBudgetTable(),
-		auditors: newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(), secrets: secrets, placer: audience.NewPlacer(),
+		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength,
+		auditors: newAuditorTable(config.Ledger, epochLength), secrets: secrets, payloadKeys: payloadKeys,
 		counter: audience.NewCounter(audience.Limits{
-			MaxSubscriptions: config.MaxTickets, MaxAccountSubscriptions: config.MaxTicketsPerSubject, CountedDuration: getMaxLeaseDuration(epochLength),
+			MaxSubscriptions: config.MaxTickets, MaxAccountSubscriptions: config.MaxTicketsPerSubject, CountedDuration: genesis.GetMaxLeaseDuration(epochLength),
 		}),
 		claims: claims.NewStore(claims.Config{
 			Parameters: config.Ledger.Genesis().GetParameters(), MaxReceipts: config.MaxTickets, Path: config.ClaimFile, IssuerIndex: config.ShardIndex, Logger: config.Logger,
@@ -127,10 +131,16 @@ func New(config Config) (*Issuer, error) {
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused.",
 		}, []string{"outcome"}),
 	}
+	issuer.planner = granting.NewPlanner(granting.Config{ServiceKey: config.ServiceKey, EpochLength: epochLength, Counter: issuer.counter, Random: runtimeSource{}})
 	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}, listNames: newNameLister(nil)})
 	issuer.getRoutes() // The view's cache may have the last route of a stream that its first update removes.
 	return issuer, nil
 }
+
+// runtimeSource is the runtime's generator: ChaCha8, seeded by the operating system. It is safe for concurrent use.
+type runtimeSource struct{}
+
+func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
 
 // Run does everything but serve requests, until ctx ends.
 func (i *Issuer) Run(ctx context.Context) {
@@ -153,7 +163,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	if err != nil {
 		i.config.Logger.Warn("some receipts from before the restart withhold no pay", "error", err)
 	}
-	if i.getTime().Sub(tickTime) <= getMaxLeaseDuration(i.epochLength) {
+	if i.getTime().Sub(tickTime) <= genesis.GetMaxLeaseDuration(i.epochLength) {
 		i.counter.SetPreviousLoads(loads)
 	}
 	i.electCounter(ctx)
@@ -166,10 +176,8 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.followQuotas(ctx) })
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
-		i.counter.RunTick(routes.Routes, now)
+		i.planner.RunTick(routes.Routes, now)
 		i.claims.RunTick(i.counter, routes.Routes, routes.Status, now)
-		i.placer.RemoveExpired(routes.Routes, now)
-		i.auditTickets.removeExpired(now)
 		notify(submissionTicks)
 	}
 }

@@ -59,7 +59,7 @@ func (s *Server) LimitHandshakes(config *tls.Config) *tls.Config {
 		switch names := hello.SupportedProtos; {
 		case slices.Contains(names, issuerclient.ClientKeyProtocolName):
 			return s.keyHandshakes
-		case len(names) > 0 && s.issuer.hasher.isRenewalPass(names[0], s.issuer.getTime()):
+		case len(names) > 0 && s.issuer.planner.IsRenewalPass(names[0], s.issuer.getTime()):
 			return s.renewals
 		case slices.Contains(names, overload.NoticeProtocolName):
 			return s.joinHandshakes
@@ -73,7 +73,7 @@ func (s *Server) selectRequestQueue(request *http.Request) (*overload.Queue, ove
 	if key, err := transport.GetCallerKey(request.Context()); err == nil && (key == i.config.ServiceKey.Public() || i.auditors.isListed(key)) {
 		return s.keyRequests, overload.NewNamedSource(string(key[:]))
 	}
-	if i.hasher.isRenewalPass(request.Header.Get(issuerclient.RenewalPassHeader), i.getTime()) {
+	if i.planner.IsRenewalPass(request.Header.Get(issuerclient.RenewalPassHeader), i.getTime()) {
 		return s.renewals, overload.NewAddressSource(request.RemoteAddr)
 	}
 	return s.joinRequests, overload.NewAddressSource(request.RemoteAddr)

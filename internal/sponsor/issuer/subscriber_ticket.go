@@ -4,40 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
+	"github.com/streamjury/streamjury/internal/sponsor/granting"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
-const (
-	// minTicketLifetime is the least Config.TicketLifetime.
-	minTicketLifetime = ticket.MinLifetime
-	// publisherClockTolerance widens the hours of a grant's payload keys.
-	publisherClockTolerance = 5 * time.Minute
-)
-
-// getMaxLeaseDuration returns the longest lifetime of a grant's first ticket. Subscribers renew after about two epochs.
-func getMaxLeaseDuration(epochLength time.Duration) time.Duration {
-	return genesis.GetMaxLeaseDuration(epochLength)
-}
-
-// drawLeaseDuration draws from the top third of its range, which spreads renewals, and keeps a relay from telling by the
-// expiry how long the holder has kept a ticket unused.
-func drawLeaseDuration(epochLength time.Duration) time.Duration {
-	return getMaxLeaseDuration(epochLength) - rand.N(getMaxLeaseDuration(epochLength)/3)
-}
+// publisherClockTolerance widens the hours of a grant's payload keys.
+const publisherClockTolerance = 5 * time.Minute
 
 // IssueTicket implements the RPC of that name.
 func (i *Issuer) IssueTicket(context.Context, *apiv1.IssueTicketRequest) (*apiv1.IssueTicketResponse, error) {
@@ -99,12 +82,7 @@ func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, reque
 		return nil, connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
 	}
-	grant, err := i.issueGrant(request, claims, route, now)
-	if err != nil {
-		return nil, err
-	}
-	grant.LaunchTimeMs, grant.LedgerTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), routes.Status.GetTimeMs(), !i.config.View.IsConnected()
-	return grant, nil
+	return i.issueGrant(request, claims, routes, route, now)
 }
 
 // findProvenTicket returns nil unless the request has a genuine ticket of subscriber, and its holder's signature. A relay
@@ -121,37 +99,31 @@ func (i *Issuer) findProvenTicket(request *apiv1.IssueTicketRequest, stream tick
 	return previous
 }
 
-func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
+func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, routes *routeTable, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
 	subscriber, err := identity.NewPublicKey(request.GetSubscriberKey())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_key: %w", err))
 	}
-	stream, account := ticket.NewStream(i.network, route), i.hasher.getAccountID(claims.Subject, subscriber)
-	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
-	// The runtime's generator (ChaCha8, seeded by the operating system) is unpredictable.
-	placed := audience.Request{
-		Route: route, Account: account, IsBilled: claims.WithholdingLimit > 0, UsesWebSocket: request.GetWebsocket(), KeyedSlot: keyedSlot, Random: rand.Uint64(),
+	stream := ticket.NewStream(i.network, route)
+	planned := granting.Request{
+		Route: route, Scope: stream.Scope, Subscriber: subscriber, Account: i.planner.GetAccountID(claims.Subject, subscriber), WithholdingLimit: claims.WithholdingLimit,
+		AccessDuration: min(claims.Expiry.Sub(now.Time()), i.config.TicketLifetime), UsesWebSocket: request.GetWebsocket(),
 		Previous: i.findProvenTicket(request, stream, route, subscriber), IsUncounted: i.events.isFull(), Now: now,
-		ReceiptDraw: i.hasher.drawReceiptRight(account, now),
 	}
-	placement := i.placer.PlaceGrant(placed)
-	if placement.BlockedUntil != 0 {
+	plan := i.planner.PlanGrant(planned)
+	if plan.BlockedUntil != 0 {
 		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the account is past its limit of subscriptions of stream %q for another %s",
-			route.GetName(), placement.BlockedUntil.Sub(now).Round(time.Second)))
+			route.GetName(), plan.BlockedUntil.Sub(now).Round(time.Second)))
 	}
-	accessDuration := min(claims.Expiry.Sub(now.Time()), i.config.TicketLifetime)
-	leaseDuration := min(accessDuration, drawLeaseDuration(i.epochLength))
-	terms := ticket.NewTerms(placement.Slot, subscriber, placement.Holder, now.Add(leaseDuration))
-	terms.LongExpiry, terms.IsBestEffort = now.Add(accessDuration), placement.IsBestEffort
-	terms.RevocationTag = i.getRoutes().revocations.computeTag(claims.Subject, subscriber, now)
+	plan.Terms.RevocationTag = routes.revocations.computeTag(claims.Subject, subscriber, now)
 	grant := &apiv1.Grant{
-		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, TimeMs: int64(now), RenewAtMs: int64(now.Add(leaseDuration * 3 / 4)),
-		PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, accessDuration), RenewalPass: i.hasher.newRenewalPass(terms.LongExpiry),
-		MinReceiptMillionths: uint32(math.Ceil(placement.MinReceiptProbability * ticket.Million)),
+		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, TimeMs: int64(now), RenewAtMs: int64(plan.RenewAt),
+		PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, planned.AccessDuration), RenewalPass: i.planner.NewRenewalPass(plan.Terms.LongExpiry),
+		MinReceiptMillionths: plan.MinReceiptMillionths, LaunchTimeMs: routes.Status.GetLaunchTimeMs(), LedgerTimeMs: routes.Status.GetTimeMs(), Stale: !i.config.View.IsConnected(),
 	}
-	i.signGrant(grant, request, stream, terms, reportDraw < placement.ReportProbability)
-	if !placed.IsUncounted {
-		i.events.addEvent(audience.NewTicketEvent(placed, placement, terms, claims.WithholdingLimit))
+	i.signGrant(grant, request, stream, plan.Terms, plan.MayReport)
+	if !planned.IsUncounted {
+		i.events.addEvent(plan.Event)
 	}
 	return grant, nil
 }
@@ -168,8 +140,7 @@ func (i *Issuer) signGrant(grant *apiv1.Grant, request *apiv1.IssueTicketRequest
 		stream.SignGrantKeys(i.config.ServiceKey, grant)
 	}
 	if mayReport {
-		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(terms.Expiry)}
-		stream.SignReportRight(i.config.ServiceKey, grant.Ticket, grant.ReportRight)
+		grant.ReportRight = stream.NewReportRight(i.config.ServiceKey, grant.Ticket, grant.LongTicket)
 	}
 }
 
@@ -190,12 +161,31 @@ func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.Stre
 			continue
 		}
 		for _, secret := range append([]payloadkey.Secret{secret}, i.config.SecretStore.ListReplacedSecrets(identity.PublicKey(publisherKey))...) {
-			firstID, derived := secret.DeriveKeys(scope, firstHour, lastHour)
-			for index := range derived {
-				keys = append(keys, &apiv1.PayloadKey{Id: uint64(firstID) + uint64(index), Key: derived[index][:]})
-			}
+			keys = append(keys, i.listKeys(payloadKeyRange{secret, scope, firstHour}, lastHour)...)
 			lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // A replaced key gets no future hours.
 		}
+	}
+	return keys
+}
+
+// payloadKeyRange names the keys of one secret and stream from an hour on.
+type payloadKeyRange struct {
+	secret payloadkey.Secret
+	scope  protocol.StreamScope
+	first  payloadkey.Hour
+}
+
+func (i *Issuer) listKeys(keyRange payloadKeyRange, last payloadkey.Hour) []*apiv1.PayloadKey {
+	count := max(0, int(last)-int(keyRange.first)+1)
+	derived, _ := i.payloadKeys.Get(keyRange)
+	if len(derived) < count {
+		_, derived = keyRange.secret.DeriveKeys(keyRange.scope, keyRange.first, last)
+		i.payloadKeys.Add(keyRange, derived)
+	}
+	keys, messages := make([]*apiv1.PayloadKey, count), make([]apiv1.PayloadKey, count)
+	for index := range keys {
+		keys[index] = &messages[index]
+		keys[index].Id, keys[index].Key = uint64(keyRange.secret.GetKeyID(keyRange.first))+uint64(index), derived[index][:]
 	}
 	return keys
 }

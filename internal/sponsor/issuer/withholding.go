@@ -11,9 +11,11 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/sponsor/claims"
 )
@@ -38,7 +40,7 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 		i.events.waitUntilConfirmed(waitContext)
 	}
 	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.SubmitReceipt, func() (*apiv1.SubmitReceiptResponse, error) {
-		i.budgets.unchargedReceipts.Add(1 + uint64(request.GetHopCount()))
+		i.unchargedReceipts.Add(1 + uint64(request.GetHopCount()))
 		err := i.storeReceipt(receipt, subscriber, route)
 		if errors.Is(err, audience.ErrUnknownSubscriber) || errors.Is(err, claims.ErrLoading) { // The subscriber renews its ticket and retries.
 			return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -107,6 +109,16 @@ func submitBatch(ctx context.Context, ledger claimLedger, serviceKey identity.Pr
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// chargeReceipts leaves the count to a later tick if the ledger does not answer.
+func (i *Issuer) chargeReceipts(ctx context.Context) {
+	receiptCount := i.unchargedReceipts.Load()
+	if charge := audit.NewReceiptCharge(receiptCount); charge != nil {
+		if _, err := i.config.Ledger.Submit(ctx, i.config.ServiceKey, transaction.NewBody(charge)); err == nil {
+			i.unchargedReceipts.Add(-receiptCount)
 		}
 	}
 }

@@ -58,8 +58,7 @@ func TestOnlyOwnLossReportsWithAReportRightReachTheCallback(t *testing.T) {
 	reports := make(chan relay.LossReport, 8)
 	f := newFixture(t, 1, func(config *fixtureConfig) { config.OnLossReport = func(report relay.LossReport) { reports <- report } })
 	signReport := func(holder credentials) *apiv1.Receipt {
-		right := &apiv1.ReportRight{ExpiresAtMs: holder.ticket.ExpiresAtMs}
-		ticket.NewStream(testNetwork, f.route).SignReportRight(f.serviceKey, holder.ticket, right)
+		right := ticket.NewStream(testNetwork, f.route).NewReportRight(f.serviceKey, holder.ticket, nil)
 		return f.signReceipt(holder, &apiv1.Receipt{RelayId: 2, MissedCount: 3, ReportRight: right})
 	}
 	holder := f.newCredentials()

@@ -80,7 +80,8 @@ export class Receipts {
   }
 
   private async signReceipt({ relayId, service, head, dialedAt }: Statement, purpose: Pick<Receipt, "nonce"> | Pick<Receipt, "reportRight">): Promise<Receipt> {
-    const { grant, ticket } = this.keeper.credentials;
+    const { grant, ticket: shownTicket } = this.keeper.credentials;
+    const ticket = "nonce" in purpose ? shownTicket : grant.ticket;
     const now = getTime();
     const receipt = create(ReceiptSchema, {
       ...purpose,

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/ticket.proto.
  */
 export const file_streamjury_v1_ticket: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3RpY2tldC5wcm90bxINc3RyZWFtanVyeS52MSKMAgoGVGlja2V0EhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEhYKDnN1YnNjcmliZXJfa2V5GAMgASgMEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEQoJc2lnbmF0dXJlGAUgASgMEhMKC2JhdGNoX2xpbWl0GAcgASgNEhAKCHJlbGF5X2lkGAggASgNEhMKC2Jlc3RfZWZmb3J0GFAgASgIEjIKDmVhcmxpZXJfc3RhZ2VzGFEgAygLMhouc3RyZWFtanVyeS52MS5UaWNrZXRTdGFnZRIRCgluZXh0X2hhc2gYUiABKAwSFgoOcmV2b2NhdGlvbl90YWcYUyABKAZKBAgGEAciTgoLVGlja2V0U3RhZ2USEwoLYmF0Y2hfbGltaXQYASABKA0SFQoNZXhwaXJlc19hdF9tcxgCIAEoAxITCgtiZXN0X2VmZm9ydBgDIAEoCCI3CgtSZXBvcnRSaWdodBIVCg1leHBpcmVzX2F0X21zGAEgASgDEhEKCXNpZ25hdHVyZRgCIAEoDCKtAgoHUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVub25jZRgDIAEoDBIWCg5yZWNlaXZlZF9jb3VudBgEIAEoDRIUCgxtaXNzZWRfY291bnQYBSABKA0SDAoEaGVhZBgGIAEoBBIUCgxzaWduZWRfYXRfbXMYByABKAMSEwoLdW5hdmFpbGFibGUYCCABKAgSEQoJc2lnbmF0dXJlGAkgASgMEhsKE3N1YnNjcmlwdGlvbl9hZ2VfbXMYCiABKAMSEQoJd2Vic29ja2V0GAsgASgIEjAKDHJlcG9ydF9yaWdodBgMIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQihwIKEldpdGhob2xkaW5nUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtkdXJhdGlvbl9tcxgEIAEoAxIXCg9sb3NzX21pbGxpb250aHMYBSABKA0SGQoRb3V0YWdlX21pbGxpb250aHMYBiABKA0SEQoJc2lnbmF0dXJlGAcgASgMEhEKCW91dGFnZV9tcxgIIAEoDRIeChZtaW5fcmVjZWlwdF9taWxsaW9udGhzGAkgASgNEhoKEmxvc3RfbWVzc2FnZV9jb3VudBgKIAEoDSJOChVTZXJ2aWNlS2V5RW5kb3JzZW1lbnQSEgoKbmV0d29ya19pZBgBIAEoDBIOCgZzZXJpYWwYAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3RpY2tldC5wcm90bxINc3RyZWFtanVyeS52MSKMAgoGVGlja2V0EhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEhYKDnN1YnNjcmliZXJfa2V5GAMgASgMEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEQoJc2lnbmF0dXJlGAUgASgMEhMKC2JhdGNoX2xpbWl0GAcgASgNEhAKCHJlbGF5X2lkGAggASgNEhMKC2Jlc3RfZWZmb3J0GFAgASgIEjIKDmVhcmxpZXJfc3RhZ2VzGFEgAygLMhouc3RyZWFtanVyeS52MS5UaWNrZXRTdGFnZRIRCgluZXh0X2hhc2gYUiABKAwSFgoOcmV2b2NhdGlvbl90YWcYUyABKAZKBAgGEAciTgoLVGlja2V0U3RhZ2USEwoLYmF0Y2hfbGltaXQYASABKA0SFQoNZXhwaXJlc19hdF9tcxgCIAEoAxITCgtiZXN0X2VmZm9ydBgDIAEoCCJFCgtSZXBvcnRSaWdodBIOCgZzZWNyZXQYUCABKAwSGgoSbG9uZ19leHBpcmVzX2F0X21zGFEgASgDSgQIARACSgQIAhADIq0CCgdSZWNlaXB0EiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhAKCHJlbGF5X2lkGAIgASgNEg0KBW5vbmNlGAMgASgMEhYKDnJlY2VpdmVkX2NvdW50GAQgASgNEhQKDG1pc3NlZF9jb3VudBgFIAEoDRIMCgRoZWFkGAYgASgEEhQKDHNpZ25lZF9hdF9tcxgHIAEoAxITCgt1bmF2YWlsYWJsZRgIIAEoCBIRCglzaWduYXR1cmUYCSABKAwSGwoTc3Vic2NyaXB0aW9uX2FnZV9tcxgKIAEoAxIRCgl3ZWJzb2NrZXQYCyABKAgSMAoMcmVwb3J0X3JpZ2h0GAwgASgLMhouc3RyZWFtanVyeS52MS5SZXBvcnRSaWdodCKHAgoSV2l0aGhvbGRpbmdSZWNlaXB0EiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhAKCHJlbGF5X2lkGAIgASgNEg0KBWVwb2NoGAMgASgEEhMKC2R1cmF0aW9uX21zGAQgASgDEhcKD2xvc3NfbWlsbGlvbnRocxgFIAEoDRIZChFvdXRhZ2VfbWlsbGlvbnRocxgGIAEoDRIRCglzaWduYXR1cmUYByABKAwSEQoJb3V0YWdlX21zGAggASgNEh4KFm1pbl9yZWNlaXB0X21pbGxpb250aHMYCSABKA0SGgoSbG9zdF9tZXNzYWdlX2NvdW50GAogASgNIk4KFVNlcnZpY2VLZXlFbmRvcnNlbWVudBISCgpuZXR3b3JrX2lkGAEgASgMEg4KBnNlcmlhbBgCIAEoBBIRCglzaWduYXR1cmUYAyABKAxCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM");
 
 /**
  * Ticket admits one subscriber key to one stream, at any of its relays. It is one stage of a chain that has one signature,
@@ -80,7 +80,7 @@ export type Ticket = Message<"streamjury.v1.Ticket"> & {
   earlierStages: TicketStage[];
 
   /**
-   * The hash of the next stage, or 16 random bytes. A stage's hash covers its three terms and its next_hash.
+   * The hash of the next stage, or of a secret. A stage's hash covers its three terms and its next_hash.
    *
    * @generated from field: bytes next_hash = 82;
    */
@@ -132,21 +132,24 @@ export const TicketStageSchema: GenMessage<TicketStage> = /*@__PURE__*/
 
 /**
  * ReportRight lets one subscriber key report loss at the primary relay of its slot. The primary never sees it.
+ * It is valid with Grant.ticket, whose chain it completes.
  *
  * @generated from message streamjury.v1.ReportRight
  */
 export type ReportRight = Message<"streamjury.v1.ReportRight"> & {
   /**
-   * @generated from field: int64 expires_at_ms = 1;
+   * The first 16 bytes of its SHA-256 are the next_hash of the chain's last stage.
+   *
+   * @generated from field: bytes secret = 80;
    */
-  expiresAtMs: bigint;
+  secret: Uint8Array;
 
   /**
-   * By the sponsor's service key, over the stream's scope, the slot, the subscriber key and the expiry.
+   * The expiry of the chain's long stage, or 0 if it has none.
    *
-   * @generated from field: bytes signature = 2;
+   * @generated from field: int64 long_expires_at_ms = 81;
    */
-  signature: Uint8Array;
+  longExpiresAtMs: bigint;
 };
 
 /**

@@ -1,8 +1,8 @@
-package issuer
+package granting
 
 import (
 	"crypto/subtle"
-	"fmt"
+	"encoding/hex"
 	"strconv"
 	"strings"
 	"time"
@@ -17,16 +17,18 @@ const (
 	passMACSize = 8
 )
 
-// newRenewalPass returns a pass that lasts until the end of the period after that of expiry.
-func (h keyedHasher) newRenewalPass(expiry protocol.Timestamp) string {
+// NewRenewalPass returns a pass that lasts until the end of the period after that of expiry.
+func (h Hasher) NewRenewalPass(expiry protocol.Timestamp) string {
 	return h.encodePass(int64(expiry)/passPeriod.Milliseconds() + 1)
 }
 
-func (h keyedHasher) encodePass(lastPeriod int64) string {
-	return fmt.Sprintf("%d.%x", lastPeriod, h.computeHash(fmt.Append(nil, "pass/", lastPeriod))[:passMACSize])
+func (h Hasher) encodePass(lastPeriod int64) string {
+	hash := h.hashFixedFields('p', protocol.StreamScope{}, 0, lastPeriod)
+	return strconv.FormatInt(lastPeriod, 10) + "." + hex.EncodeToString(hash[:passMACSize])
 }
 
-func (h keyedHasher) isRenewalPass(pass string, now protocol.Timestamp) bool {
+// IsRenewalPass reports whether pass is an unexpired result of NewRenewalPass.
+func (h Hasher) IsRenewalPass(pass string, now protocol.Timestamp) bool {
 	prefix, _, _ := strings.Cut(pass, ".")
 	lastPeriod, err := strconv.ParseInt(prefix, 10, 64)
 	return err == nil && lastPeriod >= int64(now)/passPeriod.Milliseconds() && subtle.ConstantTimeCompare([]byte(pass), []byte(h.encodePass(lastPeriod))) == 1
