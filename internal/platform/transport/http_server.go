@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -71,11 +72,17 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 		TLSConfig: s.TLS.Clone(), ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 3 * time.Minute,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
+	if socket, isSocket := listener.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = DelayHandshakeACKs("", "", raw) // A failure costs only packets.
+		}
+	}
 	defer server.Close() // The call below makes Serve return before it has closed the connections.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if s.TLS == nil {
 		err = server.Serve(DirectListener{listener})
 	} else {
+		server.TLSConfig.DynamicRecordSizingDisabled = true // A response is written at once, so small records gain nothing.
 		err = server.ServeTLS(DirectListener{listener}, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {

@@ -75,6 +75,7 @@ type issuerConnection struct {
 func newIssuerConnection(issuer Issuer, dial transport.DialFunc, certificates []tls.Certificate) *issuerConnection {
 	config := transport.NewClientConfig(issuer.Trust.ServiceKey, certificates...)
 	config.VerifyConnection, config.NextProtos = issuer.Trust.verifyConnection, []string{overload.NoticeProtocolName, "h2"}
+	config.DynamicRecordSizingDisabled = true
 	c := &issuerConnection{http: transport.NewHTTPClient(dial, config), slots: semaphore.NewWeighted(maxRequestsInFlight), trial: semaphore.NewWeighted(1)}
 	settings := c.http.Transport.(*http.Transport)
 	settings.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -95,6 +96,9 @@ func newIssuerConnection(issuer Issuer, dial transport.DialFunc, certificates []
 func (c *issuerConnection) Do(request *http.Request) (*http.Response, error) {
 	if pass := getRenewalPass(request.Context()); pass != "" {
 		request.Header.Set(RenewalPassHeader, pass)
+	}
+	if err := bufferBody(request); err != nil {
+		return nil, err
 	}
 	return c.http.Do(request)
 }
@@ -117,15 +121,19 @@ func (c *issuerConnection) dialIssuer(ctx context.Context, dial transport.DialFu
 	if c.hasSilentHandshake.Swap(false) {
 		extendTimeout(backlogTimeout)
 	}
-	secured := tls.Client(overload.NewNoticeReader(socket, extendTimeout), config)
+	coalescing := &coalescingSocket{Conn: socket, isHandshaking: true}
+	secured := tls.Client(overload.NewNoticeReader(coalescing, extendTimeout), config)
 	err = secured.HandshakeContext(ctx)
-	if c.queuedUntil.Load() != nil {
+	if coalescing.isHandshaking = false; c.queuedUntil.Load() != nil {
 		c.queuedUntil.Store(new(time.Now()))
 	}
 	if err != nil {
 		c.hasSilentHandshake.Store(ctx.Err() != nil && len(config.Certificates) == 0)
 		_ = socket.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	if secured.ConnectionState().NegotiatedProtocol != "h2" { // HTTP/2 needs the type *tls.Conn.
+		return resettingConn{secured, socket}, nil
 	}
 	return secured, nil
 }
