@@ -31,6 +31,7 @@ type deviceGroup struct {
 	FirstIndex, EndIndex, Concurrency int
 	// ArrivalRate, unless it is 0, replaces Concurrency.
 	ArrivalRate float64
+	SkipLatest  bool
 	PathPrefix  string
 }
 
@@ -89,9 +90,9 @@ func (g deviceGroup) joinStreams(ctx context.Context, devices *errgroup.Group, i
 	var joins errgroup.Group
 	for _, source := range g.Sources {
 		joins.Go(func() error {
-			subscription, err := device.Subscribe(ctx, subscriber.Request{Source: source, Token: token, StartAtLatest: true})
-			var number int
-			if err == nil {
+			subscription, err := device.Subscribe(ctx, subscriber.Request{Source: source, Token: token, StartAtLatest: !g.SkipLatest})
+			number := -1
+			if err == nil && !g.SkipLatest {
 				number, err = readNumber(ctx, subscription)
 			}
 			devices.Go(func() error { return fmt.Errorf("device %d: %w", index, followNumbers(ctx, subscription, number, err)) })
@@ -110,11 +111,12 @@ func readNumber(ctx context.Context, subscription *subscriber.Subscription) (int
 }
 
 // followNumbers returns joinErr, or the first failure to receive the number after last within two publish intervals.
+// Any number may follow a last of -1.
 func followNumbers(ctx context.Context, subscription *subscriber.Subscription, last int, joinErr error) (err error) {
-	for err = joinErr; err == nil; last++ {
+	var number int
+	for err = joinErr; err == nil; last = number {
 		readContext, cancel := context.WithTimeout(ctx, 2*publishInterval)
-		var number int
-		if number, err = readNumber(readContext, subscription); err == nil && number != last+1 {
+		if number, err = readNumber(readContext, subscription); err == nil && last >= 0 && number != last+1 {
 			err = fmt.Errorf("received message %d, expected %d", number, last+1)
 		}
 		if cancel(); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {

@@ -36,6 +36,7 @@ type options struct {
 	Devices     int           `default:"100000" help:"Devices that join."`
 	Concurrency int           `default:"4000" help:"Devices that are joining at one time."`
 	Watchlist   int           `default:"1" help:"Streams to which each device subscribes."`
+	SkipLatest  bool          `help:"A device has joined once a relay has accepted it. Asking a majority of the relays for the latest message costs it more than the rest of a join."`
 	Issuers     int           `default:"1" help:"Sponsor daemons."`
 	IssuerCores int           `default:"4" help:"Cores of each sponsor daemon. Devices, relays and the ledger share the others."`
 	Overload    float64       `help:"After those devices, as many again arrive at this multiple of their rate, whatever the issuers answer."`
@@ -94,8 +95,10 @@ func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) err
 	paced := &wave{options: o, network: running, config: config, name: "paced"}
 	defer paced.stopProcesses()
 	peakRate, err := paced.measureJoins(ctx)
-	if err != nil || o.Overload == 0 {
+	if err != nil {
 		return err
+	} else if o.Overload == 0 {
+		return errors.Join(retry.Sleep(ctx, 2*publishInterval), paced.checkProcesses())
 	}
 	storm := &wave{options: o, network: running, config: config, name: "storm", firstIndex: o.Devices, arrivalRate: o.Overload * peakRate}
 	defer storm.stopProcesses()
