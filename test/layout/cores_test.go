@@ -45,7 +45,7 @@ func TestAmbientAccessIsFound(t *testing.T) {
 
 func TestCoresAndTheirDependenciesAreDeterministic(t *testing.T) {
 	var packages []string
-	for _, core := range []string{"audit", "stream/subscribercore", "stream/publishercore", "stream/relaycore", "ledger/machine", "ledger/replica/consensus"} {
+	for _, core := range []string{"audit", "stream/subscribercore", "stream/publishercore", "stream/relaycore", "ledger/machine", "ledger/replica/consensus", "sponsor/granting"} {
 		packages = append(append(packages, module+"internal/"+core), listPackages(t, "Deps", "internal/"+core)...)
 	}
 	slices.Sort(packages)

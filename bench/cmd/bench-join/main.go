@@ -90,6 +90,7 @@ func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) err
 		return err
 	}
 	defer source.Close()
+	defer cancel() // The messages end before the publisher.
 	go o.publishMessages(ctx, source)
 
 	paced := &wave{options: o, network: running, config: config, name: "paced"}

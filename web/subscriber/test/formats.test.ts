@@ -106,13 +106,13 @@ test("tickets, receipts and releases have the same signatures", async () => {
   const route = fromBinary(StreamRouteSchema, decodeHex(vectors.route));
   const report = fromBinary(ReceiptSchema, decodeHex(vectors.report));
   const receipt = fromBinary(WithholdingReceiptSchema, decodeHex(vectors.withholding_receipt));
-  const ticket = report.ticket!;
+  const ticket = receipt.ticket!;
   const ticketStream = await createStream(decodeHex(vectors.network_id), route);
   const pkcs8 = decodeHex(`302e020100300506032b657004220420${vectors.subscriber_seed}`);
   const key = new SubscriberKey(ticket.subscriberKey, await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]));
 
   assert.ok(await new PublicKey(route.serviceKey).verifySignature(await encodeTicket(ticketStream, ticket), ticket.signature));
-  assert.deepEqual(await key.signBytes(encodeReceipt(ticketStream, ticket, report)), report.signature);
+  assert.deepEqual(await key.signBytes(encodeReceipt(ticketStream, report.ticket!, report)), report.signature);
   assert.deepEqual(await key.signBytes(encodeWithholdingReceipt(ticketStream, ticket, receipt)), receipt.signature);
   assert.deepEqual(await key.signBytes(encodeRelease(ticketStream, ticket)), decodeHex(vectors.release));
   assert.equal(await verifyEndorsement(route, route.sponsorKey), 7n);
