@@ -59,8 +59,9 @@ func TestCoresAndTheirDependenciesAreDeterministic(t *testing.T) {
 			}
 		}
 	}
-	// These generate secrets and request IDs for drivers.
+	// These generate secrets, request IDs and ticks for drivers.
 	require.Equal(t, map[string][]string{
 		"internal/protocol/identity/key.go": {"rand.Read"}, "internal/protocol/transaction/transaction.go": {"rand.Read"},
+		"internal/ledger/traffic/schedule.go": {"time.NewTicker"},
 	}, uses)
 }
