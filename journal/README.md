@@ -109,6 +109,7 @@ is the design on paper that preceded the code.
 | Testing | [ledger-simulation](ledger-simulation.md) | A seeded simulation that checks each message, proven by planted bugs |
 | | [audit-soundness](audit-soundness.md) | Monte Carlo tests of the tail bounds, the faults that they found, and what remains |
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
+| | [test-networks](test-networks.md) | Why five places still assemble a network, and what they share |
 | | [fault-check-rules-4](fault-check-rules-4.md) | An independent check of the promises and the changed checkers after rules 4 and wire 3 |
 | | [changed-tests-review](changed-tests-review.md) | Each assertion and workload that changed after the second release, and why |
 | | [subscriber-model](subscriber-model.md) | The trials and the library share one set of failover rules; reports stay at `T/10` |

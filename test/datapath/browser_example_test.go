@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
 	"github.com/streamjury/streamjury/internal/testsupport/browsertest"
 )
 
@@ -51,14 +52,13 @@ func startServerCommand(t *testing.T, directory, pattern string, arguments ...st
 func TestBrowserExamplePageReadsFromDevnet(t *testing.T) {
 	t.Parallel()
 	directory, host := t.TempDir(), fmt.Sprintf("127.%d.%d.11", 1+rand.N(250), rand.N(250))
-	binary := filepath.Join(directory, "streamjury")
+	binary := binarytest.Build(t)
 	runCommand := func(input string, arguments ...string) {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Stdin, command.Env = strings.NewReader(input), append(os.Environ(), "STREAMJURY_CONFIG="+filepath.Join(directory, "devnet", "streamjury.toml"))
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	runCommand("", "go", "build", "-o", binary, "../../cmd/streamjury")
 	issuerURL := startServerCommand(t, directory, `Browser issuer +(\S+)`, binary, "devnet", "--devnet-host", host)
 	pageURL := startServerCommand(t, "../../web/subscriber", `(http://\S+)`, "npm", "run", "example", "--", "--serve="+host+":8000")
 	token, err := os.ReadFile(filepath.Join(directory, "devnet", "token"))

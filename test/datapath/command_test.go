@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
 )
 
 func TestSubscribeCommandReleasesItsTicketOnClosedPipe(t *testing.T) {
 	t.Parallel()
-	binary, tokenFile := filepath.Join(t.TempDir(), "streamjury"), filepath.Join(t.TempDir(), "token")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/streamjury").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	binary, tokenFile := binarytest.Build(t), filepath.Join(t.TempDir(), "token")
 	n := newNetwork(t, networkOptions{epochLength: 10 * time.Minute, maxTicketsPerAccount: 1})
 	request := n.newRequest()
 	require.NoError(t, os.WriteFile(tokenFile, []byte(request.Token), 0o600))

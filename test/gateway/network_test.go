@@ -5,8 +5,6 @@ package gateway_test
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,24 +48,11 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 }
 
 // daemon is a process with a monitor.
-type daemon struct {
-	*cluster.Process
-	monitorAddress string
-}
-
-func (d daemon) fetchPage(path string) (body string, isOK bool) {
-	response, err := http.Get("http://" + d.monitorAddress + path)
-	if err != nil {
-		return "", false
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	return string(content), err == nil && response.StatusCode == http.StatusOK
-}
+type daemon struct{ *cluster.Process }
 
 func (d daemon) getMetric(name string) float64 {
-	page, _ := d.fetchPage("/metrics")
-	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (.*)$`).FindStringSubmatch(page)
+	page, _ := d.FetchMonitorPage("/metrics")
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (.*)$`).FindStringSubmatch(string(page))
 	if match == nil {
 		return 0
 	}
@@ -80,8 +65,7 @@ func (d daemon) waitUntilReady(t testing.TB) {
 	waitUntil(t, d.Name+" is ready", func() bool {
 		code, hasExited := d.GetExitCode()
 		require.False(t, hasExited, "%s has exited with %d", d.Name, code)
-		_, isReady := d.fetchPage("/readyz")
-		return isReady
+		return d.IsReady()
 	})
 }
 
@@ -111,8 +95,7 @@ func (n *network) generateKey(name string) string {
 }
 
 func (n *network) newDaemon(name string, arguments ...string) daemon {
-	address := n.AllocateAddress()
-	return daemon{n.NewProcess(name, append(arguments, "--monitor-address", address)...), address}
+	return daemon{n.NewDaemon(name, arguments...)}
 }
 
 // checkLogs finds the reports of a binary that was built with GOFLAGS=-race, and prints the logs after a failure.
@@ -142,8 +125,8 @@ func startNetwork(t testing.TB, streamNames ...string) *network {
 	for id := 1; id <= 3; id++ {
 		name := fmt.Sprint("ledger-", id)
 		n.generateKey(name)
-		n.writeFile(name+".json", n.runCommand("ledger", "describe", "--node-key", name+".key", "--id", strconv.Itoa(id),
-			"--api-address", n.AllocateAddress(), "--peer-address", n.AllocateAddress()))
+		_, err := n.WriteMemberFile(name, uint64(id), n.AllocateAddress(), n.AllocateAddress())
+		require.NoError(t, err)
 		arguments = append(arguments, "--member", name+".json")
 		nodes = append(nodes, n.newDaemon(name, "ledger", "run", "--node-key", name+".key"))
 	}

@@ -110,7 +110,7 @@ func (r *run) waitForScrubs(ctx context.Context) error {
 	for _, node := range r.listNodes() {
 		if err := r.waitUntil(ctx, node.Name+" has scrubbed its history", recoveryTimeout, func() bool {
 			r.restartExitedNodes()
-			metrics, _ := fetchMonitorPage(node.monitorAddress, "/metrics")
+			metrics, _ := node.FetchMonitorPage("/metrics")
 			return completedScrubPattern.Match(metrics) && bytes.Contains(metrics, []byte("\nstreamjury_ledger_history_damaged 0\n"))
 		}); err != nil {
 			return err

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,8 +27,8 @@ type ledgerNode struct {
 	id     uint64
 	member *apiv1.LedgerMember
 	// api bypasses the proxies and never fails over, so clients reach each side of a partition.
-	api                                     apiv1connect.LedgerServiceClient
-	apiAddress, peerAddress, monitorAddress string
+	api                     apiv1connect.LedgerServiceClient
+	apiAddress, peerAddress string
 	// publicAPIAddress is the proxy that the other processes use.
 	publicAPIAddress string
 	// hasDamagedFiles permits the documented exit with code 1 when the node finds the damage.
@@ -40,9 +38,8 @@ type ledgerNode struct {
 func (n *ledgerNode) getMemberFile() string { return n.Name + ".json" }
 
 func (r *run) newLedgerProcess(name, keyPath string, nodeKey ed25519.PublicKey) *ledgerNode {
-	node := &ledgerNode{apiAddress: r.AllocateAddress(), peerAddress: r.AllocateAddress(), monitorAddress: r.AllocateAddress()}
-	node.Process = r.NewProcess(name, "ledger", "run", "--node-key", keyPath, "--monitor-address", node.monitorAddress,
-		"--api-listen-address", node.apiAddress, "--peer-listen-address", node.peerAddress)
+	node := &ledgerNode{apiAddress: r.AllocateAddress(), peerAddress: r.AllocateAddress()}
+	node.Process = r.NewDaemon(name, "ledger", "run", "--node-key", keyPath, "--api-listen-address", node.apiAddress, "--peer-listen-address", node.peerAddress)
 	node.api = newNodeClient(node.apiAddress, nodeKey)
 	return node
 }
@@ -65,8 +62,7 @@ func (r *run) createLedgerNode() (*ledgerNode, error) {
 	if node.publicAPIAddress, err = r.StartProxy(node.Process, node.apiAddress, false); err != nil {
 		return nil, err
 	}
-	member, err := r.RunCommand("ledger", "describe", "--node-key", name+".key", "--id", fmt.Sprint(node.id),
-		"--api-address", node.publicAPIAddress, "--peer-address", publicPeerAddress)
+	member, err := r.WriteMemberFile(name, node.id, node.publicAPIAddress, publicPeerAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +70,7 @@ func (r *run) createLedgerNode() (*ledgerNode, error) {
 	if err := protojson.Unmarshal(member, node.member); err != nil {
 		return nil, fmt.Errorf("parse the member file of %s: %w", name, err)
 	}
-	return node, os.WriteFile(filepath.Join(r.Directory, node.getMemberFile()), member, 0o644)
+	return node, nil
 }
 
 func newNodeClient(address string, nodeKey ed25519.PublicKey) apiv1connect.LedgerServiceClient {

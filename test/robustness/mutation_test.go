@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
 	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
@@ -149,7 +150,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 				return
 			}
 			details := map[string]string{}
-			for _, violation := range runEpisodes(t, buildBinary(t, "-overlay", addClockOverlay(t, overlayPaths)), planted.episodeNames, max(6, planted.faultCount)).violations {
+			for _, violation := range runEpisodes(t, binarytest.Build(t, "-overlay", addClockOverlay(t, overlayPaths)), planted.episodeNames, max(6, planted.faultCount)).violations {
 				details[violation.Check] = violation.Detail
 			}
 			for check, detail := range details {

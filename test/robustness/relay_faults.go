@@ -132,5 +132,5 @@ func (r *run) restartRelay(ctx context.Context, relay *relayNode, downtime time.
 	if err := relay.Start(); err != nil {
 		return startedAt, err
 	}
-	return startedAt, r.waitUntilReady(ctx, relay.Name, relay.monitorAddress)
+	return startedAt, r.waitUntilReady(ctx, relay.Process)
 }

@@ -2,22 +2,14 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-)
 
-func buildBinary(t *testing.T, buildFlags ...string) string {
-	path := filepath.Join(t.TempDir(), "streamjury")
-	command := exec.CommandContext(t.Context(), "go", append(append([]string{"build", "-trimpath", "-o", path}, buildFlags...), "../../cmd/streamjury")...)
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return path
-}
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
+)
 
 // runEpisodes keeps the logs and the history of a test that fails.
 func runEpisodes(t *testing.T, binary, episodeNames string, faultCount int) summary {
@@ -42,7 +34,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 24 processes for about a minute")
 	}
-	result := runEpisodes(t, buildBinary(t), "block_sends,pause,restart_all,rollback,stale_vote", 10)
+	result := runEpisodes(t, binarytest.Build(t), "block_sends,pause,restart_all,rollback,stale_vote", 10)
 	for _, violation := range result.violations {
 		if bugName := result.openBugs[violation.Check]; bugName != "" {
 			t.Logf("expected failure, bug %s: %s: %s", bugName, violation.Check, violation.Detail)

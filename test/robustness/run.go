@@ -101,9 +101,9 @@ func checkNetwork(ctx context.Context, config options) (summary, error) {
 		r.reportFailure("liveness", "%v", err)
 		err = nil
 	}
-	result := summarizeHistory(r.seed, &r.history)
 	encoded, encodeErr := json.Marshal(&r.history)
 	err = errors.Join(err, encodeErr, os.WriteFile(filepath.Join(r.Directory, historyFileName), encoded, 0o644))
+	result := summarizeHistory(r.seed, &r.history)
 	if err != nil {
 		return result, fmt.Errorf("seed %d: %w", r.seed, err)
 	}

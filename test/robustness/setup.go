@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -35,9 +31,8 @@ const (
 
 type relayNode struct {
 	*cluster.Process
-	id             uint32
-	key            client.PrivateKey
-	monitorAddress string
+	id  uint32
+	key client.PrivateKey
 }
 
 // startNetwork starts the ledger, the relays and the sponsor's daemon as the guides describe.
@@ -74,7 +69,7 @@ func (r *run) startNetwork(ctx context.Context) error {
 		}
 	}
 	for _, relay := range r.relays {
-		if err := r.waitUntilReady(ctx, relay.Name, relay.monitorAddress); err != nil {
+		if err := r.waitUntilReady(ctx, relay.Process); err != nil {
 			return err
 		}
 	}
@@ -150,9 +145,8 @@ func (r *run) startRelay(ctx context.Context, id uint32) error {
 	if err != nil {
 		return err
 	}
-	relay, listenAddress := &relayNode{id: id, key: key, monitorAddress: r.AllocateAddress()}, r.AllocateAddress()
-	relay.Process = r.NewProcess(name, "relay", "run", "--node-key", name+".key",
-		"--listen-address", listenAddress, "--monitor-address", relay.monitorAddress)
+	relay, listenAddress := &relayNode{id: id, key: key}, r.AllocateAddress()
+	relay.Process = r.NewDaemon(name, "relay", "run", "--node-key", name+".key", "--listen-address", listenAddress)
 	relay.Binary = r.selectInitialBinary(r.selectRelayBinary(id))
 	r.relays = append(r.relays, relay)
 	publicAddress, err := r.StartProxy(relay.Process, listenAddress, false)
@@ -193,21 +187,6 @@ func (r *run) runLedgerCommand(arguments ...string) error {
 	return nil
 }
 
-func fetchMonitorPage(monitorAddress, path string) (body []byte, isOK bool) {
-	dialer := net.Dialer{Timeout: time.Second}
-	monitor := http.Client{Timeout: callTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
-	response, err := monitor.Get("http://" + monitorAddress + path)
-	if err != nil {
-		return nil, false
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return body, err == nil && response.StatusCode == http.StatusOK
-}
-
-func (r *run) waitUntilReady(ctx context.Context, name, monitorAddress string) error {
-	return r.waitUntil(ctx, name+" is ready", recoveryTimeout, func() bool {
-		_, isReady := fetchMonitorPage(monitorAddress, "/readyz")
-		return isReady
-	})
+func (r *run) waitUntilReady(ctx context.Context, daemon *cluster.Process) error {
+	return r.waitUntil(ctx, daemon.Name+" is ready", recoveryTimeout, daemon.IsReady)
 }

@@ -23,16 +23,16 @@ const tokenLifetime = time.Minute
 
 type sponsorDaemon struct {
 	*cluster.Process
-	issuerAddress, sentinelAddress, monitorAddress string
-	serviceKey                                     client.PrivateKey
+	issuerAddress, sentinelAddress string
+	serviceKey                     client.PrivateKey
 	// tokenSecret signs the subscribers' next tokens.
 	tokenSecret atomic.Pointer[string]
 }
 
 func (r *run) createSponsorDaemon() (err error) {
-	d := &sponsorDaemon{issuerAddress: r.AllocateAddress(), sentinelAddress: r.AllocateAddress(), monitorAddress: r.AllocateAddress()}
-	d.Process = r.NewProcess("sponsor", "sponsor", "run", "--service-key", "service.key", "--token-secret", "token.secret",
-		"--monitor-address", d.monitorAddress, "--issuer-listen-address", d.issuerAddress, "--sentinel-listen-address", d.sentinelAddress)
+	d := &sponsorDaemon{issuerAddress: r.AllocateAddress(), sentinelAddress: r.AllocateAddress()}
+	d.Process = r.NewDaemon("sponsor", "sponsor", "run", "--service-key", "service.key", "--token-secret", "token.secret",
+		"--issuer-listen-address", d.issuerAddress, "--sentinel-listen-address", d.sentinelAddress)
 	r.sponsor, d.Binary = d, r.selectInitialBinary(r.binary)
 	secret, secretErr := r.generateTokenSecret()
 	d.tokenSecret.Store(&secret)

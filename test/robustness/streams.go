@@ -87,7 +87,7 @@ func (r *run) launchNetwork(ctx context.Context) error {
 		r.submitSetupTransaction(ctx, r.sponsorKey, client.NewBody(order)),
 		r.raiseAuditBudget(ctx),
 		r.restartSponsor(ctx, 0),
-		r.waitUntilReady(ctx, "sponsor", r.sponsor.monitorAddress),
+		r.waitUntilReady(ctx, r.sponsor.Process),
 	); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
 	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
@@ -22,7 +23,7 @@ import (
 func buildWithClockOffset(t *testing.T, offsetSeconds int64) (path string) {
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
-	return buildBinary(t, "../..", "-ldflags", fmt.Sprint("-X time.clockOffset=", offsetSeconds), "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
+	return binarytest.Build(t, "-ldflags", fmt.Sprint("-X time.clockOffset=", offsetSeconds), "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
 		Path:         filepath.Join(strings.TrimSpace(string(root)), "src/time/time.go"),
 		Original:     "sec, nsec, mono := runtimeNow()",
 		Replacement:  "sec, nsec, mono := runtimeNow(); offset, _ := atoi(clockOffset); sec += int64(offset)",

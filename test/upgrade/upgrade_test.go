@@ -24,6 +24,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
 	"github.com/streamjury/streamjury/internal/testsupport/overlaytest"
 )
 
@@ -34,25 +35,6 @@ const (
 	waitTimeout         = time.Minute
 	nodeCount           = 3
 )
-
-func buildBinary(t *testing.T, sourceDirectory string, flags ...string) (path string) {
-	path = filepath.Join(t.TempDir(), "streamjury")
-	build := exec.Command("go", append(append([]string{"build", "-trimpath", "-buildvcs=false", "-o", path}, flags...), "./cmd/streamjury")...)
-	build.Dir = sourceDirectory
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return path
-}
-
-func buildRelease(t *testing.T, commit string) (path string) {
-	source := t.TempDir()
-	archive := filepath.Join(source, "source.tar")
-	if output, err := exec.Command("git", "-C", "../..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
-		t.Skipf("the checkout lacks commit %s: %s", commit, output)
-	}
-	require.NoError(t, exec.Command("tar", "-xf", archive, "-C", source).Run())
-	return buildBinary(t, source)
-}
 
 // ledger is three node processes, and the binary that its administrator uses.
 type ledger struct {
@@ -248,7 +230,7 @@ func TestRollingUpgradeFromTheThirdRelease(t *testing.T) {
 
 // checkRollingUpgrade rolls forward and back, with catch-up in both directions between the releases.
 func checkRollingUpgrade(t *testing.T, releaseCommit string) {
-	released, current := buildRelease(t, releaseCommit), buildBinary(t, "../..")
+	released, current := binarytest.BuildRelease(t, releaseCommit), binarytest.Build(t)
 	l := createLedger(t, released)
 	l.mustRun("ledger init --data-directory data1")
 	l.restartNodes(released, 1, 2, 3)
@@ -327,7 +309,7 @@ func (l *ledger) startRepeats() (stop func()) {
 // Rounds last 2 s and a request is repeated every 20 ms, so nearly every state of the leader has deferred fees.
 func TestWipedNodeOfTheSecondReleaseRejoinsDuringRepeatedRequests(t *testing.T) {
 	t.Parallel()
-	second, current := buildRelease(t, secondReleaseCommit), buildBinary(t, "../..")
+	second, current := binarytest.BuildRelease(t, secondReleaseCommit), binarytest.Build(t)
 	l := createLedgerWithEpoch(t, second, 10*time.Minute)
 	l.mustRun("ledger init --data-directory data1")
 	l.restartNodes(current, 1, 2, 3)
@@ -347,7 +329,7 @@ func TestWipedNodeOfTheSecondReleaseRejoinsDuringRepeatedRequests(t *testing.T) 
 
 func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 	t.Parallel()
-	first, current := buildRelease(t, firstReleaseCommit), buildBinary(t, "../..")
+	first, current := binarytest.BuildRelease(t, firstReleaseCommit), binarytest.Build(t)
 	l := createLedger(t, first)
 	l.restartNodes(first, 1, 2, 3)
 	l.mustRun("admin launch")
@@ -397,8 +379,8 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 
 func TestReleaseThatComputesOtherRecordsExitsAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	first, current := buildRelease(t, firstReleaseCommit), buildBinary(t, "../..")
-	diverging := buildBinary(t, "../..", "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
+	first, current := binarytest.BuildRelease(t, firstReleaseCommit), binarytest.Build(t)
+	diverging := binarytest.Build(t, "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
 		Path:        "../../internal/ledger/machine/machine.go",
 		Original:    "\tstored := ",
 		Replacement: "for _, event := range outcome.Events { if settled := event.GetEpochSettled(); settled != nil { settled.TotalPaid++ } }\nstored := ",

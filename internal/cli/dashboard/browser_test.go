@@ -24,6 +24,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/testsupport/binarytest"
 	"github.com/streamjury/streamjury/internal/testsupport/browsertest"
 )
 
@@ -149,9 +150,7 @@ func TestInteractionInBrowser(t *testing.T) {
 
 func TestCaseCommandsInBrowser(t *testing.T) {
 	t.Parallel()
-	binaryDirectory, workingDirectory := t.TempDir(), t.TempDir()
-	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../../cmd/streamjury").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	binaryDirectory, workingDirectory := filepath.Dir(binarytest.Build(t)), t.TempDir()
 	f, ctx := startFixture(t, smallScale), browsertest.Start(t)
 	copyCommands := func() string {
 		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url+"/cases/1")))

@@ -25,9 +25,10 @@ type Process struct {
 	Binary         string
 	ExtraArguments []string
 
-	cluster   *Cluster
-	arguments []string
-	current   atomic.Pointer[execution]
+	cluster        *Cluster
+	arguments      []string
+	monitorAddress string
+	current        atomic.Pointer[execution]
 }
 
 type execution struct {
