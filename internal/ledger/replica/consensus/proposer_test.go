@@ -103,3 +103,22 @@ func TestOneMembersMessageStopsNoReplica(t *testing.T) {
 		expectedfailure.Require(t, "member-that-breaks-raft-stops-the-ledger", violation, "took another out of consensus")
 	}
 }
+
+func TestOneMembersTermStopsNoLeader(t *testing.T) {
+	h := newHarness(t, 3)
+	response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(3))}
+	h.runTicks(1, matchAmong(1, 2))
+	var outcome *error
+	for range 5 * electionTicks {
+		for id := uint64(1); id <= 2; id++ {
+			response.Term = new(h.replicas[id].hardState.Term + 1)
+			require.NoError(t, h.replicas[id].Step(newRaftEnvelope(h, 3, id, mustMarshal(response))))
+			h.flush(id)
+		}
+		if outcome == nil {
+			outcome = h.propose(1, "a")
+		}
+		h.runTicks(1, matchAmong(1, 2))
+	}
+	expectedfailure.Require(t, "member-that-breaks-raft-stops-the-ledger", *outcome, "unavailable|pending")
+}
