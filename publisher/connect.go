@@ -45,6 +45,11 @@ func (s *Stream) Publish(ctx context.Context, subject string, payload []byte) (S
 	return s.publisher.PublishWithSubject(ctx, s.id, subject, payload)
 }
 
+// PublishRetained is [Publisher.PublishRetained] for this stream.
+func (s *Stream) PublishRetained(ctx context.Context, subject string, payload []byte) (Sequence, error) {
+	return s.publisher.PublishRetained(ctx, s.id, subject, payload)
+}
+
 // Flush is [Publisher.Flush].
 func (s *Stream) Flush(ctx context.Context) error { return s.publisher.Flush(ctx) }
 

@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/platform/transport"
@@ -32,6 +34,9 @@ import (
 
 // MaxPayloadSize is the largest payload in bytes.
 const MaxPayloadSize = wire.MaxPayloadSize
+
+// MaxRetainedSize bounds a stream's retained values in bytes. Each counts with its subject, and 20 bytes more.
+const MaxRetainedSize = publishercore.MaxRetainedSize
 
 const (
 	maxBatchInterval  = 100 * time.Millisecond
@@ -47,13 +52,13 @@ const (
 type (
 	// StreamID identifies a stream on the ledger.
 	StreamID = protocol.StreamID
-	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as between two publishers.
+	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as between two publishers, or beside retained subjects.
 	Sequence = protocol.Sequence
 )
 
 var (
-	// ErrPayloadTooLarge reports a payload above MaxPayloadSize.
-	ErrPayloadTooLarge = errors.New("payload too large")
+	// ErrPayloadTooLarge reports a payload above MaxPayloadSize, or a retained one beyond MaxRetainedSize.
+	ErrPayloadTooLarge = publishercore.ErrPayloadTooLarge
 	// ErrInvalidSubject reports a subject that breaks the rules of PublishWithSubject.
 	ErrInvalidSubject = wire.ErrInvalidSubject
 	// ErrUnknownStream reports a stream that is closed, or that this publisher's key does not publish.
@@ -122,6 +127,8 @@ type Publisher struct {
 	batcher     batcher
 	pauses      pauseTracker
 	registrar   registrar
+	// fetchSlots bounds the streams that fetch their last values at once.
+	fetchSlots *semaphore.Weighted
 
 	// openedAt is when Open was called.
 	openedAt time.Time
@@ -189,6 +196,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
 		successors: map[StreamID]StreamID{}, requestTimes: map[StreamID]time.Time{}, openedAt: time.Now(),
+		fetchSlots:      semaphore.NewWeighted(maxFetchingStreams),
 		drainingStreams: map[*stream]struct{}{}, registrar: registrar{wake: make(chan struct{}, 1)},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
 		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
@@ -255,20 +263,32 @@ func (p *Publisher) Publish(ctx context.Context, id StreamID, payload []byte) (S
 // It waits, until ctx ends, while the stream has not yet reached its relays and under backpressure. After an error the
 // message is not sent.
 func (p *Publisher) PublishWithSubject(ctx context.Context, id StreamID, subject string, payload []byte) (Sequence, error) {
-	if len(payload) > MaxPayloadSize {
-		return 0, fmt.Errorf("%w: %d bytes, limit is %d", ErrPayloadTooLarge, len(payload), MaxPayloadSize)
+	return p.publishMessage(ctx, id, wire.Message{Subject: subject, Payload: payload})
+}
+
+// PublishRetained is PublishWithSubject, and marks subject as retained: from now on a subscription that starts at the latest
+// gets its last message, however old. An empty payload removes the value and the mark. Later publishers inherit both.
+//
+// A stream's retained values take at most MaxRetainedSize; beyond that the error matches ErrPayloadTooLarge.
+func (p *Publisher) PublishRetained(ctx context.Context, id StreamID, subject string, payload []byte) (Sequence, error) {
+	return p.publishMessage(ctx, id, wire.Message{Subject: subject, Payload: payload, IsRetained: true})
+}
+
+func (p *Publisher) publishMessage(ctx context.Context, id StreamID, message wire.Message) (Sequence, error) {
+	if len(message.Payload) > MaxPayloadSize {
+		return 0, fmt.Errorf("%w: %d bytes, limit is %d", ErrPayloadTooLarge, len(message.Payload), MaxPayloadSize)
 	}
-	if err := wire.ValidateSubject(subject); err != nil {
+	if err := wire.ValidateSubject(message.Subject); err != nil {
 		return 0, err
 	}
 	stream := p.findPublishedStream(id)
 	if stream == nil {
 		return 0, p.newUnknownStreamError(id)
 	}
-	sequence, err := stream.publishMessage(ctx, subject, payload)
+	sequence, err := stream.publishMessage(ctx, message)
 	if errors.Is(err, ErrUnknownStream) {
 		if successor := p.findPublishedStream(id); successor != nil {
-			return successor.publishMessage(ctx, subject, payload)
+			return successor.publishMessage(ctx, message)
 		}
 	}
 	return sequence, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
@@ -67,6 +68,9 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	if actions.NeedsLedger {
 		s.publisher.registrar.addStreams(s)
 	}
+	if actions.NeedsLastValues {
+		go s.inheritValues() // It ends with the publisher's lifetime, and then changes only the core.
+	}
 	for _, warning := range actions.Warnings {
 		s.publisher.config.Logger.Warn("publishing is impaired", "stream", s.name, "error", warning)
 	}
@@ -116,9 +120,9 @@ func (s *stream) applyAttempt(attempt func(now time.Time) bool) (progress <-chan
 	return s.progress
 }
 
-func (s *stream) publishMessage(ctx context.Context, subject string, payload []byte) (sequence Sequence, err error) {
+func (s *stream) publishMessage(ctx context.Context, message wire.Message) (sequence Sequence, err error) {
 	waitError := s.waitUntil(ctx, func(now time.Time) bool {
-		if sequence, err = s.core.Publish(now, subject, payload); err == nil {
+		if sequence, err = s.core.PublishMessage(now, message); err == nil {
 			s.rate.recordMessage()
 		}
 		return !errors.Is(err, publishercore.ErrWouldBlock)

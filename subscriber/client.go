@@ -84,7 +84,8 @@ type Request struct {
 	Subjects []string
 	// AfterSequence resumes after a message received earlier. With 0 the subscription starts at the next message.
 	AfterSequence Sequence
-	// StartAtLatest starts with the stream's latest message, if a relay retains it.
+	// StartAtLatest starts with the last values in their order: the stream's last message, and that of each retained subject.
+	// The live messages follow them without a gap or a duplicate.
 	StartAtLatest bool
 	// Since starts with the first message that was published at or after this time. If relays may have evicted such a message,
 	// a GapError with IsUncertain comes first.

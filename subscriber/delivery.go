@@ -21,13 +21,14 @@ const (
 	payloadKeyTimeout = 15 * time.Second
 )
 
-// delivery is a gap, or an encrypted batch whose messages above after are due.
+// delivery is a gap, the end of what preceded the start, or an encrypted batch whose messages above after are due.
 type delivery struct {
-	gap    *GapError
-	header wire.Header
-	frame  wire.Frame
-	after  Sequence
-	relay  RelayID
+	endsBacklog bool
+	gap         *GapError
+	header      wire.Header
+	frame       wire.Frame
+	after       Sequence
+	relay       RelayID
 	// key is kept with the batch, because a later grant may no longer have it.
 	key    payloadkey.Key
 	hasKey bool
@@ -54,6 +55,14 @@ type deliveryQueue struct {
 
 func (q *deliveryQueue) getLimit() int {
 	return int(min(max(q.freeBytes.Load(), minQueuedBytes), maxQueuedBytes))
+}
+
+// getAwaitedKey returns 0 if no batch waits for its key.
+func (q *deliveryQueue) getAwaitedKey() payloadkey.ID {
+	if q.isAwaitingKey {
+		return q.missingKey
+	}
+	return 0
 }
 
 func (q *deliveryQueue) addSize(byteCount int) {
@@ -94,7 +103,7 @@ func (s *Subscription) takeBatch() (batch delivery, exists bool, err error) {
 	}
 	if batch = s.queue.deliveries[0]; batch.gap != nil {
 		err = batch.gap
-	} else if batch.hasKey || s.reader.skipsBatch(batch.header) {
+	} else if batch.hasKey || batch.endsBacklog || s.reader.skipsBatch(batch.header) {
 		exists = true
 	} else if batch.key, exists = s.grant.findPayloadKey(batch.header.KeyID); !exists {
 		if s.awaitKeyLocked(batch.header.KeyID) {

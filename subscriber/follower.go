@@ -105,7 +105,10 @@ func (f *follower) pollEvent() (event Event, exists bool) {
 		if event.Kind, event.Cursor = EventMessage, f.cursor; event.Err == nil {
 			return event, exists
 		}
-		if gap, isGap := errors.AsType[*GapError](event.Err); isGap {
+		if errors.Is(event.Err, errLive) {
+			event.Kind, event.Err = EventLive, nil
+			return event, true
+		} else if gap, isGap := errors.AsType[*GapError](event.Err); isGap {
 			event.Kind, event.Gap, event.Err = EventGap, gap, nil
 			return event, true
 		}

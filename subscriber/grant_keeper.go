@@ -72,6 +72,7 @@ func (s *Subscription) scheduleRenewals() {
 		s.renewal.timer = time.AfterFunc(s.getRenewalTimeLocked().Sub(s.getTime()), func() {
 			s.mutex.Lock()
 			s.renewal.startedAt = s.getTime()
+			s.issuer.MissingKey.Store(uint64(s.queue.getAwaitedKey()))
 			s.mutex.Unlock()
 			s.applyGrant(s.requestGrant(s.lifetime))
 			s.scheduleRenewals()
@@ -160,7 +161,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	if previous == nil || !next.inheritTicket(previous) {
 		s.showTicketLocked(next.GetTicket())
 	}
-	if previous == nil && s.request.AfterSequence == 0 && s.request.Since.IsZero() {
+	if previous == nil && s.request.AfterSequence == 0 && s.request.Since.IsZero() && !s.request.StartAtLatest { // A backlog would exceed the limits.
 		s.series.Tickets, next.LimitedTickets = append(next.GetLimitedTickets(), next.GetTicket()), nil
 		s.ticket = s.series.GetTicket()
 	}

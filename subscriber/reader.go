@@ -12,7 +12,7 @@ import (
 )
 
 type (
-	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as at a publisher's restart.
+	// Sequence numbers a message. It increases by 1, and sometimes jumps forward, as at a publisher's restart, or beside retained subjects.
 	Sequence = protocol.Sequence
 	// RelayID identifies a relay on the ledger.
 	RelayID = protocol.RelayID
@@ -32,6 +32,8 @@ type Message struct {
 	Payload []byte
 	// Relay delivered this copy.
 	Relay RelayID
+	// IsLastValue marks the messages that Request.StartAtLatest selects from before the start.
+	IsLastValue bool
 }
 
 // reader decrypts batches, and selects the messages that Next returns.
@@ -47,10 +49,16 @@ type reader struct {
 	// since is zero once a batch has reached Request.Since. Until then earlyGap holds what is lost after the last skipped batch.
 	since    time.Time
 	earlyGap *GapError
+	// isLive means that the batches from before the start have passed, so that no gap waits for a later one.
+	isLive bool
+	// lastValues is nil unless the subscription has yet to return those that it starts with.
+	lastValues *lastValues
 }
 
-func (r *reader) start(after Sequence) {
-	if r.since.IsZero() {
+func (r *reader) start(after, lastValuesEnd Sequence, isLatest bool) {
+	if isLatest {
+		r.lastValues = &lastValues{end: lastValuesEnd, bySubject: map[string]Message{}}
+	} else if r.since.IsZero() {
 		r.cursor = max(after, Oldest)
 	}
 }
@@ -59,8 +67,14 @@ func (r *reader) skipsBatch(header wire.Header) bool { return header.GetPublishT
 
 // openBatch returns a gap that precedes or replaces the batch's messages.
 func (r *reader) openBatch(batch delivery) (err error) {
-	if r.skipsBatch(batch.header) {
-		r.earlyGap = nil
+	if batch.endsBacklog {
+		r.isLive = true
+		r.lastValues.finish(r.isSelected)
+		return r.takeEarlyGap()
+	} else if r.skipsBatch(batch.header) {
+		if !batch.header.IsOverlapping && !batch.header.IsProvisional { // Otherwise another run may still confirm messages in the gap.
+			r.earlyGap = nil
+		}
 		return nil
 	}
 	r.since, r.after, r.publishedAt, r.relay = time.Time{}, batch.after, batch.header.GetPublishTime(), batch.relay
@@ -79,7 +93,7 @@ func (r *reader) takeEarlyGap() (err error) {
 
 // acceptGap returns the gap to report, or nil while it may precede Request.Since.
 func (r *reader) acceptGap(gap *GapError) error {
-	if earlier := r.earlyGap; earlier != nil || !r.since.IsZero() {
+	if earlier := r.earlyGap; earlier != nil || !r.since.IsZero() && !r.isLive {
 		earlier = cmp.Or(earlier, gap)
 		r.earlyGap = &GapError{After: min(earlier.After, gap.After), Through: max(earlier.Through, gap.Through), IsUncertain: true, since: r.since, cause: gap.cause}
 		if gap.cause == nil {
@@ -88,29 +102,46 @@ func (r *reader) acceptGap(gap *GapError) error {
 		r.since = time.Time{} // The unreadable batch is not skipped.
 		return r.takeEarlyGap()
 	}
-	if !gap.IsUncertain { // The range of an uncertain gap can include messages that are still to come.
+	if !gap.IsUncertain && r.cursor != 0 { // The range of an uncertain gap can include messages that are still to come.
 		r.cursor = max(r.cursor, gap.Through)
 	}
 	return gap
 }
 
-func (r *reader) takeMessage() (_ Message, exists bool) {
+func (r *reader) isSelected(subject string) bool {
+	return slices.ContainsFunc(r.patterns, func(pattern wire.Pattern) bool { return pattern.Matches(subject) })
+}
+
+func (r *reader) convertMessage(next *wire.Message) Message {
+	message := Message{Sequence: next.Sequence, PublishedAt: r.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: r.relay}
+	if next.Origin.Sequence != 0 {
+		message.Sequence, message.PublishedAt = next.Origin.Sequence, time.UnixMicro(next.Origin.PublishedAtMicros)
+	}
+	return message
+}
+
+func (r *reader) takeMessage() (_ Message, exists bool, _ error) {
+	if r.lastValues != nil {
+		return r.takeLastValue()
+	}
 	for next, exists := r.messages.TakeMessage(); exists; next, exists = r.messages.TakeMessage() {
 		if next.Sequence <= r.after {
 			continue
 		}
-		if r.cursor = next.Sequence; slices.ContainsFunc(r.patterns, func(pattern wire.Pattern) bool { return pattern.Matches(next.Subject) }) {
-			return Message{Sequence: next.Sequence, PublishedAt: r.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: r.relay}, true
+		if r.cursor = next.Sequence; next.Origin.Sequence == 0 && r.isSelected(next.Subject) {
+			return r.convertMessage(&next), true, nil
 		}
 	}
-	return Message{}, false
+	return Message{}, false, nil
 }
 
 // Next returns the next message. After a *GapError or an error of ctx, the subscription remains usable and has skipped
 // nothing else. Any other error is final. While Next waits, GetStatus says why.
 func (s *Subscription) Next(ctx context.Context) (Message, error) {
 	for {
-		if message, exists, err := s.pollMessage(); exists || err != nil {
+		if message, exists, err := s.pollMessage(); errors.Is(err, errLive) {
+			continue
+		} else if exists || err != nil {
 			return message, err
 		}
 		select {
@@ -126,11 +157,11 @@ func (s *Subscription) Next(ctx context.Context) (Message, error) {
 // goroutine that calls Next.
 func (s *Subscription) GetCursor() Sequence { return s.reader.cursor }
 
-// pollMessage is Next without waiting.
+// pollMessage is Next without waiting, and also returns errLive.
 func (s *Subscription) pollMessage() (_ Message, exists bool, _ error) {
 	for reader := &s.reader; !s.isClosed.Load(); {
-		if message, exists := reader.takeMessage(); exists {
-			return message, true, nil
+		if message, exists, err := reader.takeMessage(); exists || err != nil {
+			return message, exists, err
 		}
 		batch, exists, err := s.takeBatch()
 		if !exists && err == nil {
@@ -140,6 +171,8 @@ func (s *Subscription) pollMessage() (_ Message, exists bool, _ error) {
 		}
 		if gap, isGap := errors.AsType[*GapError](err); isGap {
 			err = reader.acceptGap(gap)
+		} else if err != nil && reader.lastValues.finish(reader.isSelected) {
+			continue
 		} else if err != nil {
 			err = cmp.Or(reader.takeEarlyGap(), err) // takeBatch repeats a final error.
 		}

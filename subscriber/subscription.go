@@ -45,11 +45,13 @@ type Subscription struct {
 	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
 	mutex    sync.Mutex
 	hasEnded bool
-	core     *subscribercore.Subscription
-	timer    *time.Timer
-	timerAt  time.Time
-	grant    *grant
-	ticket   *apiv1.Ticket
+	// isBeforeLive is true from the start until the core has delivered what preceded it.
+	isBeforeLive bool
+	core         *subscribercore.Subscription
+	timer        *time.Timer
+	timerAt      time.Time
+	grant        *grant
+	ticket       *apiv1.Ticket
 	// replacedGrant is set while the core takes the next route, and has the endpoints of the relays that leave.
 	replacedGrant *grant
 	// series holds the tickets that the primary is shown before that of the first grant.
@@ -132,6 +134,10 @@ func (s *Subscription) stepLocked(event subscribercore.Event) {
 	for index := range actions {
 		s.executeLocked(&actions[index])
 	}
+	if s.isBeforeLive && s.core.GetHead() >= s.core.GetStartHead() {
+		s.isBeforeLive = false
+		s.queue.push(delivery{endsBacklog: true})
+	}
 	if s.queue.size >= s.queue.getLimit() && !s.queue.isPaused {
 		s.queue.isPaused = true
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventPause})
@@ -155,7 +161,8 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 	case subscribercore.ActionGap:
 		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
 	case subscribercore.ActionStart:
-		s.reader.start(action.After)
+		s.reader.start(action.After, s.core.GetStartHead(), s.request.StartAtLatest)
+		s.isBeforeLive = s.request.StartAtLatest || !s.request.Since.IsZero()
 		close(s.started)
 	case subscribercore.ActionClaim:
 		s.drawReceiptLocked(action.Relay, action.Claim)

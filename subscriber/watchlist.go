@@ -69,6 +69,8 @@ type EventKind string
 const (
 	// EventSubscribed precedes every message that is published later.
 	EventSubscribed EventKind = "subscribed"
+	// EventLive follows the last values of a subscription with StartAtLatest, even if there are none.
+	EventLive EventKind = "live"
 	// EventMessage has Message.
 	EventMessage EventKind = "message"
 	// EventGap has Gap.

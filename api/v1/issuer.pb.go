@@ -212,8 +212,9 @@ type IssueTicketRequest struct {
 	// The route of the previous grant, in a request that repeats one which NOT_FOUND has answered without a Grant. An issuer
 	// that lacks the closed stream's last route then grants these relays with the stream's last keys.
 	PreviousRoute *StreamRoute `protobuf:"bytes,11,opt,name=previous_route,json=previousRoute,proto3" json:"previous_route,omitempty"`
-	// The payload key of a batch that the subscriber cannot decrypt, such as the last one of a stream that has been quiet. The
-	// grant then also has the keys of that hour and of the retention time after it.
+	// The payload key of a batch that the subscriber cannot decrypt, such as the last one of a stream that has been quiet. If its
+	// hour precedes those of a grant, the issuer asks the relays for the stream's last frame. Once a majority has answered, a grant has
+	// the keys of the last values.
 	MissingKeyId  uint64 `protobuf:"fixed64,90,opt,name=missing_key_id,json=missingKeyId,proto3" json:"missing_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -29,7 +29,7 @@ const (
 	Start_START_NEW Start = 0
 	// Above SetMode.after_sequence, or at the oldest retained batch if that is later.
 	Start_START_AFTER Start = 1
-	// At the latest retained batch, or above the head if there is none.
+	// At the last values: above the latest frame's "retained after" or, if that is 0, at the latest retained batch. Without any, above the head.
 	Start_START_LATEST Start = 2
 	// There is no live feed: the relay sends only answers.
 	Start_START_REPAIR_ONLY Start = 3
@@ -1234,7 +1234,8 @@ type Fetch struct {
 	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// With 0, a live feed may start at the latest batch.
 	AfterSequence uint64 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	// When not 0, there is no live feed: the peer answers as to a Repair of the range, and sends Close(COMPLETE).
+	// When not 0, there is no live feed: the peer answers as to a Repair of the range, and sends Close(COMPLETE). The stream's
+	// publisher may ask too, to inherit the last values.
 	UntilSequence uint64 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
 	// Keeps the live feed open while the peer hears no publisher. A Status then declares each change, and is stalled unless
 	// the peer hears the publisher itself.

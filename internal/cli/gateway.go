@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/keyfile"
 	"github.com/streamjury/streamjury/internal/platform/monitor"
 	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -23,6 +24,7 @@ const gatewayMonitorAddress = "127.0.0.1:9404"
 type gatewayCommand struct {
 	Publish   []string `sep:"none" env:"STREAMJURY_PUBLISH" placeholder:"STREAM" help:"Stream that the gateway takes over and publishes, or a wildcard such as scores/* or *. May be repeated."`
 	Subscribe []string `sep:"none" env:"STREAMJURY_SUBSCRIBE" placeholder:"URL" help:"streamjury:// URL of a stream that the gateway follows. A name that ends with * selects every stream with that prefix that the token admits. May be repeated."`
+	Retain    []string `sep:"none" env:"STREAMJURY_RETAIN" placeholder:"PATTERN" help:"Mark the published subjects that match, such as md.eq.* or >, as retained: a new subscriber can get the last message of each. May be repeated."`
 	tokenFileFlag
 	publisherKeyFlag
 	dataDirectoryFlag
@@ -103,8 +105,8 @@ func (f gatewayNATSFlags) loadNATS() (gateway.NATSConfig, error) {
 
 func (c *gatewayCommand) loadPublisher(s *session) (_ *publisher.Config, err error) {
 	if len(c.Publish) == 0 {
-		if len(c.NATSRoute) > 0 || c.JetStreamSource != "" {
-			return nil, newUsageError("--nats-route and --jetstream-source need --publish")
+		if len(c.NATSRoute) > 0 || c.JetStreamSource != "" || len(c.Retain) > 0 {
+			return nil, newUsageError("--nats-route, --retain and --jetstream-source need --publish")
 		}
 		return nil, nil
 	}
@@ -152,6 +154,13 @@ func (c *gatewayCommand) Run(s *session) (err error) {
 	}
 	if config.Publisher, err = c.loadPublisher(s); err != nil {
 		return err
+	}
+	for _, text := range c.Retain {
+		pattern, err := wire.ParsePattern(text)
+		if err != nil {
+			return newUsageError("--retain: %w", err)
+		}
+		config.RetainedSubjects = append(config.RetainedSubjects, pattern)
 	}
 	if config.Watchlist, err = c.loadWatchlist(s); err != nil {
 		return err

@@ -22,6 +22,7 @@ type publishCommand struct {
 	dataDirectoryFlag
 	Subject      string `xor:"subject" placeholder:"SUBJECT" help:"Subject of every message, such as eq.AAPL."`
 	WithSubjects bool   `xor:"subject" help:"Each line is a subject, one space or tab, and the payload."`
+	Retain       bool   `help:"Mark the subjects as retained: subscribe --latest gets the last message of each, however old. An empty payload removes one."`
 	// MonitorAddress is no setting, because a sponsor's file may have the monitor_address of its daemon.
 	MonitorAddress string   `placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. By default there is none."`
 	Streams        []string `arg:"" name:"stream" sep:"none" help:"Name of a stream, or a wildcard such as scores/*. With several streams, each line begins with its stream's name and a tab or space."`
@@ -39,7 +40,7 @@ func (c *publishCommand) Validate() error { return wire.ValidateSubject(c.Subjec
 
 // Help is called by kong.
 func (c *publishCommand) Help() string {
-	return `With --json, each line is an object such as {"stream": "quotes", "subject": "eq.AAPL", "payload": "189.50"}, or with payload_base64. ` +
+	return `With --json, each line is an object such as {"stream": "quotes", "subject": "eq.AAPL", "payload": "189.50", "retain": true}, or with payload_base64. ` +
 		"The command then prints each line's result once it is confirmed, and continues after a bad line."
 }
 
@@ -123,7 +124,11 @@ func (c *publishCommand) publishMessage(ctx context.Context, sender *publisher.P
 		return 0, 0, err
 	}
 	c.progress.recordRead()
-	switch sequence, err = sender.PublishWithSubject(ctx, id, message.subject, message.payload); {
+	publish := sender.PublishWithSubject
+	if message.isRetained {
+		publish = sender.PublishRetained
+	}
+	switch sequence, err = publish(ctx, id, message.subject, message.payload); {
 	case err == nil:
 		c.progress.recordQueued()
 		return id, sequence, nil

@@ -22,6 +22,7 @@ const byteOrderMark = "\uFEFF"
 type inputMessage struct {
 	streamName, subject string
 	payload             []byte
+	isRetained          bool
 }
 
 func (c *publishCommand) getMaxLineSize(isJSON bool) int {
@@ -48,7 +49,7 @@ func cutField(line []byte) (field string, rest []byte) {
 
 // parseTextLine returns nil for a blank line of a watchlist, which names no stream.
 func (c *publishCommand) parseTextLine(line []byte) (*inputMessage, error) {
-	message := &inputMessage{streamName: c.Streams[0], subject: c.Subject, payload: line}
+	message := &inputMessage{streamName: c.Streams[0], subject: c.Subject, payload: line, isRetained: c.Retain}
 	if isWatchlist(c.Streams) {
 		if line = bytes.TrimPrefix(line, []byte(byteOrderMark)); len(bytes.TrimSpace(line)) == 0 {
 			return nil, nil
@@ -71,10 +72,12 @@ type inputLine struct {
 	Subject       string          `json:"subject"`
 	Payload       json.RawMessage `json:"payload"`
 	PayloadBase64 *[]byte         `json:"payload_base64"`
+	Retain        *bool           `json:"retain"`
 	// The other fields of subscribe's output are ignored.
 	Sequence     json.RawMessage `json:"sequence"`
 	SequenceText json.RawMessage `json:"sequence_text"`
 	PublishedAt  json.RawMessage `json:"published_at"`
+	IsLastValue  json.RawMessage `json:"is_last_value"`
 	RelayID      json.RawMessage `json:"relay_id"`
 }
 
@@ -93,7 +96,7 @@ func (c *publishCommand) parseJSONLine(text []byte) (*inputMessage, error) {
 	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, newUsageError("expected one JSON object on each line, and text follows it")
 	}
-	message := &inputMessage{streamName: line.Stream, subject: cmp.Or(line.Subject, c.Subject), payload: line.Payload}
+	message := &inputMessage{streamName: line.Stream, subject: cmp.Or(line.Subject, c.Subject), payload: line.Payload, isRetained: *cmp.Or(line.Retain, &c.Retain)}
 	if !isWatchlist(c.Streams) {
 		message.streamName = cmp.Or(line.Stream, c.Streams[0])
 	}

@@ -30,6 +30,7 @@ type messageLine struct {
 	Subject       string              `json:"subject,omitempty"`
 	Payload       *string             `json:"payload,omitempty"`
 	PayloadBase64 []byte              `json:"payload_base64,omitempty"`
+	IsLastValue   bool                `json:"is_last_value,omitempty"`
 }
 
 type eventPrinter struct {
@@ -41,7 +42,7 @@ type eventPrinter struct {
 	isJSON, hasNames, hasSubjects bool
 	// arguments has the names and wildcards that have not ended, and isSubscribed the streams with an open subscription.
 	arguments, isSubscribed map[string]bool
-	hasStarted              bool
+	hasStarted, hasPrinted  bool
 	lastLoss                error
 }
 
@@ -88,7 +89,12 @@ func (p *eventPrinter) saveCursors() error {
 func (p *eventPrinter) handleEvent(event *subscriber.Event) error {
 	switch name := event.StreamName; event.Kind {
 	case subscriber.EventMessage:
+		p.hasPrinted = true
 		return p.printMessage(event)
+	case subscriber.EventLive:
+		if !p.hasPrinted && !p.hasNames {
+			p.logger.Warn("no last value matches, so the first output is a new message; publish --retain keeps that of a subject", "stream", name)
+		}
 	case subscriber.EventSubscribed:
 		p.isSubscribed[name], p.hasStarted = true, true
 		p.logger.Info("subscribed", "stream", name)
@@ -139,6 +145,7 @@ func (p *eventPrinter) printMessage(event *subscriber.Event) error {
 	}
 	line := messageLine{
 		Stream: event.StreamName, Sequence: event.Sequence, SequenceText: event.Sequence, PublishedAt: event.PublishedAt.UTC(), RelayID: event.Relay, Subject: event.Subject,
+		IsLastValue: event.IsLastValue,
 	}
 	if utf8.Valid(event.Payload) {
 		line.Payload = new(string(event.Payload))

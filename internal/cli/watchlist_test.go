@@ -56,5 +56,8 @@ func TestOneProcessPublishesAndResumesManyStreams(t *testing.T) {
 	require.Equal(t, []string{"scores/1\t\xff\x00", ""}, mustRun("", subscribe...), "subscribe's output is input for publish")
 
 	require.ElementsMatch(t, []string{"quotes\t189.5", "scores/a b\t1-1"}, mustRun("", "subscribe", "quotes", "scores/a*", "--latest", "--count", "2"))
+	mustRun("eq.AAPL 1\neq.IBM 2\n", "publish", "quotes", "--with-subjects", "--retain")
+	mustRun(`{"subject": "eq.MSFT", "payload": 3, "retain": true}`+"\n"+`{"payload": "4"}`, "publish", "quotes", "--json")
+	require.Equal(t, []string{"1", "2", "3"}, mustRun("", "subscribe", "quotes", "--latest", "--subject", "eq.*", "--count", "3"))
 	require.Equal(t, 2, run("", "subscribe", "scores/*", "--after", "5").exitCode)
 }

@@ -38,6 +38,10 @@ func TestWireMatchesVersion3Vectors(t *testing.T) {
 	frames["first_batch"] = run.SignMessages(publishTime, wire.Message{Subject: "eq.AAPL", Payload: []byte("189.5")}, wire.Message{}, wire.Message{Subject: "fx.€", Payload: make([]byte, 258)})
 	run.SetFlags(true, false)
 	frames["second_batch"] = run.SignPayloads(publishTime, "second")
+	run.RetainedAfter = run.GetNextHeader().Previous
+	frames["retained_batch"] = run.SignMessages(publishTime,
+		wire.Message{Subject: "eq.AAPL", Payload: []byte("189.5"), IsRetained: true, Origin: wire.Origin{Sequence: run.RetainedAfter - 3, PublishedAtMicros: 1_700_000_000_000_001}},
+		wire.Message{Subject: "eq.IBM", Payload: []byte("200"), IsRetained: true})
 	run.SetFlags(false, true)
 	frames["heartbeat"] = run.SignHeartbeat(publishTime)
 	frames["run_end"] = run.SignRunEnd(publishTime)
@@ -73,7 +77,10 @@ func describeFrames(t *testing.T, stream wiretest.Stream, frames map[string]wire
 			decrypted, err := wiretest.DecryptBatch(frame, stream.PayloadKey)
 			require.NoError(t, err)
 			for _, message := range decrypted {
-				messages = append(messages, object{"sequence": fmt.Sprint(message.Sequence), "subject": message.Subject, "payload": hex.EncodeToString(message.Payload)})
+				messages = append(messages, object{
+					"sequence": fmt.Sprint(message.Sequence), "subject": message.Subject, "payload": hex.EncodeToString(message.Payload),
+					"is_retained": message.IsRetained, "origin_sequence": fmt.Sprint(message.Origin.Sequence), "origin_micros": message.Origin.PublishedAtMicros,
+				})
 			}
 		}
 		described[name] = object{
@@ -82,6 +89,7 @@ func describeFrames(t *testing.T, stream wiretest.Stream, frames map[string]wire
 			"first_sequence": fmt.Sprint(header.FirstSequence), "previous": fmt.Sprint(header.Previous),
 			"uncertain_before": fmt.Sprint(header.UncertainBefore), "is_overlapping": header.IsOverlapping, "is_provisional": header.IsProvisional,
 			"published_at_micros": fmt.Sprint(header.PublishedAtMicros), "messages": messages,
+			"key_id": fmt.Sprint(uint64(header.KeyID)), "retained_after": fmt.Sprint(header.RetainedAfter),
 		}
 	}
 	return described
@@ -129,12 +137,12 @@ func describeContinuity(t *testing.T, frames map[string]wire.Frame) (described [
 		{"second_batch", 0, wire.Missing},
 		{"second_batch", base + 3, wire.Contiguous},
 		{"heartbeat", base + 3, wire.Missing},
-		{"run_end", base + 4, wire.Contiguous},
-		{"after_restart", base + 3, wire.Missing},
-		{"after_restart", base + 4, wire.Contiguous},
-		{"after_restart", base + 5, wire.Uncertain},
-		{"after_crash", base + 3, wire.Missing},
-		{"after_crash", base + 4, wire.Uncertain},
+		{"run_end", base + 6, wire.Contiguous},
+		{"after_restart", base + 5, wire.Missing},
+		{"after_restart", base + 6, wire.Contiguous},
+		{"after_restart", base + 7, wire.Uncertain},
+		{"after_crash", base + 5, wire.Missing},
+		{"after_crash", base + 6, wire.Uncertain},
 	} {
 		header, err := frames[row.frame].DecodeHeader()
 		require.NoError(t, err)

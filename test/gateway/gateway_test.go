@@ -24,11 +24,11 @@ import (
 
 func TestGateway(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page", "crash", "match/1", "tls", "refused")
+	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page", "crash", "match/1", "tls", "refused", "latest")
 	for name, test := range map[string]func(*testing.T, *network){
 		"HTTP": testHTTP, "NATS": testNATS, "Wildcard": testWildcard, "Takeover": testTakeover, "DurableSource": testDurableSource,
 		"SlowClients": testSlowClients, "Access": testAccess, "WebPages": testWebPages,
-		"Gap": testGap, "ClosedWhileDown": testClosedWhileDown, "TLS": testTLS, "RefusedReplay": testRefusedReplay,
+		"LastValues": testLastValues, "Gap": testGap, "ClosedWhileDown": testClosedWhileDown, "TLS": testTLS, "RefusedReplay": testRefusedReplay,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,6 +113,41 @@ func testWildcard(t *testing.T, n *network) {
 	requirePost(t, http.StatusOK, source.httpURL+"scores/2", "1-0")
 	require.Equal(t, "0-0", openEvents(t, g.httpURL+"scores/*", id)("message").Payload, "a reconnection without cursors skips nothing")
 	require.Equal(t, "1-0", openEvents(t, fmt.Sprintf("%sscores/*?after=scores/2:%d", g.httpURL, received.Sequence), "")("message").Payload)
+}
+
+func testLastValues(t *testing.T, n *network) {
+	g := n.startGateway("latest", "--publish", "latest", "--retain", "eq.*", "--subscribe", n.getURL("latest", "latest"))
+	g.waitForSubscriptions(t, 1)
+	url, connection := g.httpURL+"latest", connectNATS(t, g.natsAddress)
+	requirePost(t, http.StatusOK, url+"?subject=eq.AAPL", "1")
+	requirePost(t, http.StatusOK, url+"?subject=plain", "not retained")
+	requirePost(t, http.StatusBadRequest, url+"?retain=maybe", "")
+	requirePost(t, http.StatusOK, url+"?subject=fx.EUR&retain", "2")
+	_, err := connection.RequestMsg(&nats.Msg{Subject: "streamjury.in.latest._.fx.GBP", Data: []byte("3"), Header: nats.Header{"Streamjury-Retain": {"true"}}}, waitTimeout)
+	require.NoError(t, err)
+	last := strconv.FormatUint(requirePost(t, http.StatusOK, url, "4").Sequence, 10)
+
+	nextEvent := openEvents(t, url+"?latest&subject=fx.*", "")
+	require.Equal(t, []string{"2", "3"}, []string{nextEvent("message").Payload, nextEvent("message").Payload})
+	require.Equal(t, last, nextEvent("live").id)
+	reply, err := connection.Request("streamjury.latest.latest._.eq.AAPL", nil, waitTimeout)
+	require.NoError(t, err)
+	require.Equal(t, "1", string(reply.Data))
+	nextReply := subscribeNATS(t, connection, "replies")
+	require.NoError(t, connection.PublishRequest("streamjury.latest.latest", "replies", nil))
+	for _, expected := range []string{"eq.AAPL=1", "fx.EUR=2", "fx.GBP=3", "=4"} {
+		reply = nextReply()
+		require.Equal(t, expected, reply.Header.Get("Streamjury-Subject")+"="+string(reply.Data))
+	}
+	require.Equal(t, nats.Header{"Streamjury-End": {last}}, nextReply().Header)
+	reply, err = connection.Request("streamjury.latest.absent", nil, waitTimeout)
+	require.NoError(t, err)
+	require.Contains(t, reply.Header.Get("Streamjury-Error"), "no stream")
+
+	requirePost(t, http.StatusOK, url+"?subject=fx.EUR", "5")
+	require.Equal(t, "5", nextEvent("message").Payload)
+	require.Equal(t, "5", openEvents(t, url+"?latest", last)("message").Payload, "a client that reconnects resumes")
+	require.Equal(t, "1", openEvents(t, url+"?since=1h", "")("message").Payload)
 }
 
 func testGap(t *testing.T, n *network) {

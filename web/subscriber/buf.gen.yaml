@@ -4,6 +4,7 @@ inputs:
   - directory: ../..
     types:
       - streamjury.v1.IssuerService.IssueTickets
+      - streamjury.v1.IssuerService.ListAdmittedStreams
       - streamjury.v1.IssuerService.ReleaseTicket
       - streamjury.v1.IssuerService.SubmitReceipt
       - streamjury.v1.ServiceKeyEndorsement

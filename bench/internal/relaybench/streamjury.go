@@ -147,8 +147,8 @@ func exchangeFrames(connection *tls.Conn, request []byte, expectedType wire.Fram
 
 func (b *streamjuryBroker) getBatching(payloadSize int) batching {
 	var builder wire.BatchBuilder
-	for payload := make([]byte, payloadSize); builder.HasCapacity(wire.GetMessageSize("", payload)); {
-		builder.AddMessage("", payload)
+	for message := (wire.Message{Payload: make([]byte, payloadSize)}); builder.HasCapacity(message.GetSize()); {
+		builder.AddMessage(message)
 	}
 	return batching{interval: b.batchInterval, maxMessageCount: builder.GetMessageCount()}
 }
@@ -156,7 +156,7 @@ func (b *streamjuryBroker) getBatching(payloadSize int) batching {
 func (b *streamjuryBroker) encodeFrame(streamIndex int, publishAt time.Time, payloads [][]byte) (published, delivered []byte) {
 	var builder wire.BatchBuilder
 	for _, payload := range payloads {
-		builder.AddMessage("", payload)
+		builder.AddMessage(wire.Message{Payload: payload})
 	}
 	frame := b.runs[streamIndex].SignBatch(&builder, publishAt, 0, payloadkey.Key{})
 	return frame, frame

@@ -18,6 +18,7 @@ type document struct {
 	Subject       string               `json:"subject,omitempty"`
 	Payload       *string              `json:"payload,omitempty"`
 	PayloadBase64 []byte               `json:"payload_base64,omitempty"`
+	IsLastValue   bool                 `json:"is_last_value,omitempty"`
 	After         *subscriber.Sequence `json:"after,omitempty,string"`
 	Through       subscriber.Sequence  `json:"through,omitzero,string"`
 	IsUncertain   *bool                `json:"is_uncertain,omitempty"`
@@ -44,7 +45,7 @@ func encodeEvent(e *subscriber.Event) []byte {
 	result := document{Stream: e.StreamName}
 	switch e.Kind {
 	case subscriber.EventMessage:
-		result.Sequence, result.PublishedAt, result.Subject = e.Sequence, e.PublishedAt.UTC(), e.Subject
+		result.Sequence, result.PublishedAt, result.Subject, result.IsLastValue = e.Sequence, e.PublishedAt.UTC(), e.Subject, e.IsLastValue
 		if utf8.Valid(e.Payload) {
 			result.Payload = new(string(e.Payload))
 		} else {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -39,7 +40,9 @@ type Config struct {
 	DataDirectory string
 	// Publisher needs no StateDirectory or Logger.
 	Publisher *publisher.Config
-	// Watchlist has the streams that the gateway may subscribe to, the token, and the start of the NATS output.
+	// RetainedSubjects marks the matching messages as retained, whatever their sender asks.
+	RetainedSubjects []wire.Pattern
+	// Watchlist has the streams that the gateway may subscribe to, the token, and the options of each subscription.
 	Watchlist    subscriber.WatchRequest
 	Access       Access
 	HTTPListener net.Listener
@@ -155,7 +158,7 @@ func (g *gateway) openSender(ctx context.Context) error {
 	config := *g.Publisher
 	config.StateDirectory, config.Logger = filepath.Join(g.DataDirectory, "publisher"), g.Logger
 	opened, err := publisher.Open(ctx, config)
-	g.sender = &sender{config: config, publisher: opened}
+	g.sender = &sender{config: config, publisher: opened, retained: g.RetainedSubjects}
 	return err
 }
 
@@ -178,16 +181,23 @@ func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forwar
 	if output.file, err = subscriber.OpenCursorFile(filepath.Join(g.DataDirectory, "cursors.json")); err == nil && g.NATS.ReplayRetention > 0 {
 		err = output.createReplayStream(ctx)
 	}
+	requests := make(chan *nats.Msg, maxLatestRequests)
+	if err == nil {
+		_, err = connection.ChanSubscribe(g.NATS.Prefix+latestToken+">", requests)
+	}
 	return func() {
 		defer output.file.Close()
+		var answers sync.WaitGroup
+		defer answers.Wait()
+		answers.Go(func() { output.answerLatestRequests(ctx, requests) })
 		g.repeatSession(ctx, "the NATS output", output.runSession)
 	}, err
 }
 
-// selectStreams returns the intersection of the watchlist and pattern, to start with new messages.
+// selectStreams returns the intersection of the watchlist and pattern.
 func (g *gateway) selectStreams(pattern string) subscriber.WatchRequest {
 	selected := g.Watchlist
-	selected.Sources, selected.StartAtLatest = nil, false
+	selected.Sources = nil
 	for _, source := range g.Watchlist.Sources {
 		if protocol.MatchesName(source.StreamName, pattern) {
 			source.StreamName = pattern

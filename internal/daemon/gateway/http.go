@@ -35,6 +35,8 @@ const (
 	watchlistEventID = "watchlist"
 )
 
+var errInvalidQuery = errors.New("invalid query")
+
 func (g *gateway) serveHTTP(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /streams/{name...}", g.handlePublish)
@@ -89,7 +91,7 @@ func getPublishStatus(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, publisher.ErrPayloadTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case errors.Is(err, publisher.ErrInvalidSubject):
+	case errors.Is(err, publisher.ErrInvalidSubject), errors.Is(err, errInvalidQuery):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable
@@ -106,14 +108,15 @@ func (g *gateway) handlePublish(writer http.ResponseWriter, request *http.Reques
 		err = fmt.Errorf("%w: limit is %d bytes", publisher.ErrPayloadTooLarge, publisher.MaxPayloadSize)
 	}
 	query, queryErr := url.ParseQuery(request.URL.RawQuery)
-	if queryErr != nil {
-		err = fmt.Errorf("%w: %w", publisher.ErrInvalidSubject, queryErr)
+	isRetained, flagErr := parseFlag(query, "retain")
+	if queryErr = cmp.Or(queryErr, flagErr); queryErr != nil {
+		err = fmt.Errorf("%w: %w", errInvalidQuery, queryErr)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), g.Timeout)
 	defer cancel()
 	var accepted receipt
 	if err == nil {
-		accepted, err = g.sender.publishMessage(ctx, name, query.Get("subject"), payload)
+		accepted, err = g.sender.publishMessage(ctx, outgoing{name, query.Get("subject"), payload, isRetained})
 	}
 	if err == nil {
 		err = g.sender.waitForConfirmation(ctx, accepted)

@@ -97,7 +97,7 @@ func (s *durableSession) handleMessage(ctx context.Context, message jetstream.Ms
 	streamName, subject, routeErr := s.router.resolveSubject(message.Subject())
 	publish := func() (accepted receipt, err error) {
 		if err = routeErr; err == nil {
-			accepted, err = s.publishWhenKnown(ctx, streamName, subject, message.Data(), metadata)
+			accepted, err = s.publishWhenKnown(ctx, outgoing{streamName, subject, message.Data(), isRetained(message.Headers())}, metadata)
 		}
 		if errors.Is(err, publisher.ErrInvalidSubject) || errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrUnknownStream) {
 			s.reportFailure(document{Stream: streamName, NATSSubject: message.Subject(), JetStreamSequence: metadata.Sequence.Stream, Error: err.Error()})
@@ -127,10 +127,10 @@ func (s *durableSession) handleStreamFailure(ctx context.Context, err error) {
 }
 
 // publishWhenKnown returns ErrUnknownStream only if the ledger agrees.
-func (s *durableSession) publishWhenKnown(ctx context.Context, streamName, subject string, payload []byte, metadata *jetstream.MsgMetadata) (receipt, error) {
+func (s *durableSession) publishWhenKnown(ctx context.Context, message outgoing, metadata *jetstream.MsgMetadata) (receipt, error) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		accepted, err := s.sender.publishMessage(ctx, streamName, subject, payload)
-		if !errors.Is(err, publisher.ErrUnknownStream) || s.isStreamAbsent(ctx, streamName, metadata, attempt > 0) {
+		accepted, err := s.sender.publishMessage(ctx, message)
+		if !errors.Is(err, publisher.ErrUnknownStream) || s.isStreamAbsent(ctx, message.streamName, metadata, attempt > 0) {
 			return accepted, err
 		}
 		_ = retry.Sleep(ctx, sessionRetryDelay)

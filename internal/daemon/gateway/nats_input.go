@@ -15,6 +15,8 @@ import (
 // maxUnreadInputs may wait for their stream's queue. Core NATS has no backpressure, so further messages are dropped, and reported.
 const maxUnreadInputs = 1 << 16
 
+const retainHeader = "Streamjury-Retain"
+
 // natsInput publishes NATS messages to streams.
 type natsInput struct {
 	*gateway
@@ -70,8 +72,7 @@ func (n *natsInput) forwardCore(ctx, lifetime context.Context, messages <-chan *
 
 func (n *natsInput) handleCoreMessage(ctx context.Context, queues *inputQueues, message *nats.Msg) {
 	streamName, subject, err := n.router.resolveSubject(message.Subject)
-	// A reply must not let the sender publish to the output, or feed the input.
-	expectsReply := message.Reply != "" && !strings.HasPrefix(message.Reply, n.NATS.Prefix+".")
+	expectsReply := n.mayReply(message)
 	respond := func(sequence publisher.Sequence, err error) {
 		result := newResult(streamName, sequence, err)
 		if err != nil {
@@ -83,7 +84,7 @@ func (n *natsInput) handleCoreMessage(ctx context.Context, queues *inputQueues, 
 		}
 	}
 	next := input{streamName: streamName, size: len(message.Subject) + len(message.Data), publish: func() (receipt, error) {
-		accepted, err := n.sender.publishMessage(ctx, streamName, subject, message.Data)
+		accepted, err := n.sender.publishMessage(ctx, outgoing{streamName, subject, message.Data, isRetained(message.Header)})
 		if err != nil {
 			respond(0, err)
 		}
@@ -98,4 +99,11 @@ func (n *natsInput) handleCoreMessage(ctx context.Context, queues *inputQueues, 
 	if err != nil {
 		respond(0, err)
 	}
+}
+
+func isRetained(header nats.Header) bool { return strings.EqualFold(header.Get(retainHeader), "true") }
+
+// mayReply refuses a reply subject that would let the sender publish to the output, or feed the input.
+func (g *gateway) mayReply(request *nats.Msg) bool {
+	return request.Reply != "" && !strings.HasPrefix(request.Reply, g.NATS.Prefix+".")
 }

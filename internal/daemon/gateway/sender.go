@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 )
 
@@ -13,6 +15,7 @@ import (
 type sender struct {
 	config    publisher.Config
 	publisher *publisher.Publisher
+	retained  []wire.Pattern
 }
 
 // receipt is a message that the publisher has accepted.
@@ -21,10 +24,21 @@ type receipt struct {
 	sequence publisher.Sequence
 }
 
+// outgoing is a message that a client asks to publish.
+type outgoing struct {
+	streamName, subject string
+	payload             []byte
+	isRetained          bool
+}
+
 // publishMessage waits under backpressure. After an error the message is not sent.
-func (s *sender) publishMessage(ctx context.Context, streamName, subject string, payload []byte) (accepted receipt, err error) {
-	if accepted.streamID, err = s.publisher.FindStream(streamName); err == nil {
-		accepted.sequence, err = s.publisher.PublishWithSubject(ctx, accepted.streamID, subject, payload)
+func (s *sender) publishMessage(ctx context.Context, message outgoing) (accepted receipt, err error) {
+	publish := s.publisher.PublishWithSubject
+	if message.isRetained || slices.ContainsFunc(s.retained, func(pattern wire.Pattern) bool { return pattern.Matches(message.subject) }) {
+		publish = s.publisher.PublishRetained
+	}
+	if accepted.streamID, err = s.publisher.FindStream(message.streamName); err == nil {
+		accepted.sequence, err = publish(ctx, accepted.streamID, message.subject, message.payload)
 	}
 	return accepted, err
 }

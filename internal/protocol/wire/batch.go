@@ -10,10 +10,14 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/payloadkey"
 )
 
-// A batch's plaintext is, for each message: subject length (1) | payload length (2) | subject | payload.
+// A batch's plaintext is, for each message: subject length (1) | payload length (2) | subject | payload. The top bit of
+// the payload length marks a retained message, whose payload is followed by an origin size (1) and, in a repeat, the origin:
+// the original's sequence number (8) and publish time (8).
 // It is encrypted with AES-256-GCM under a key of the run, with the batch number as the nonce.
 const (
 	messageOverhead = 3
+	retainedFlag    = 1 << 15
+	originSize      = 16
 	tagSize         = 16
 	nonceSize       = 12
 	// BatchOverhead is the size of a Batch frame beyond its plaintext.
@@ -29,31 +33,60 @@ type Message struct {
 	// Subject is empty when the message has none.
 	Subject string
 	Payload []byte
+	// IsRetained makes the message the last value of Subject. With an empty Payload it removes that value.
+	IsRetained bool
+	// Origin is zero unless the message repeats a last value, so that relays go on retaining it. A repeat is no news.
+	Origin Origin
 }
 
-// GetMessageSize returns the bytes that a message takes in a batch.
-func GetMessageSize(subject string, payload []byte) int {
-	return messageOverhead + len(subject) + len(payload)
+// Origin is the message that another repeats.
+type Origin struct {
+	Sequence          protocol.Sequence
+	PublishedAtMicros int64
+}
+
+// GetSize returns the bytes that the message takes in a batch.
+func (m *Message) GetSize() int {
+	switch size := messageOverhead + len(m.Subject) + len(m.Payload); {
+	case !m.IsRetained:
+		return size
+	case m.Origin.Sequence == 0:
+		return size + 1
+	default:
+		return size + 1 + originSize
+	}
 }
 
 // BatchBuilder collects the messages of one batch. The zero value is empty.
 type BatchBuilder struct {
-	plaintext    []byte
-	messageCount int
+	// RetainedAfter is that of the batch's Header.
+	RetainedAfter protocol.Sequence
+	plaintext     []byte
+	messageCount  int
 }
 
 // GetMessageCount returns the count of messages added since the last Reset.
 func (b *BatchBuilder) GetMessageCount() int { return b.messageCount }
 
-// HasCapacity reports whether the batch can take a message of messageSize, as GetMessageSize returns it.
+// HasCapacity reports whether the batch can take a message of messageSize, as Message.GetSize returns it.
 func (b *BatchBuilder) HasCapacity(messageSize int) bool {
 	return BatchOverhead+len(b.plaintext)+messageSize <= MaxBatchSize
 }
 
-// AddMessage copies a message. The caller checks ValidateSubject, MaxPayloadSize and HasCapacity.
-func (b *BatchBuilder) AddMessage(subject string, payload []byte) {
-	b.plaintext = append(b.plaintext, byte(len(subject)), byte(len(payload)>>8), byte(len(payload)))
-	b.plaintext = append(append(b.plaintext, subject...), payload...)
+// AddMessage copies a message, without its Sequence. The caller checks ValidateSubject, MaxPayloadSize and HasCapacity.
+func (b *BatchBuilder) AddMessage(message Message) {
+	length := uint16(len(message.Payload))
+	if message.IsRetained {
+		length |= retainedFlag
+	}
+	b.plaintext = binary.BigEndian.AppendUint16(append(b.plaintext, byte(len(message.Subject))), length)
+	b.plaintext = append(append(b.plaintext, message.Subject...), message.Payload...)
+	if origin := message.Origin; message.IsRetained && origin.Sequence == 0 {
+		b.plaintext = append(b.plaintext, 0)
+	} else if message.IsRetained {
+		b.plaintext = binary.BigEndian.AppendUint64(append(b.plaintext, originSize), uint64(origin.Sequence))
+		b.plaintext = binary.BigEndian.AppendUint64(b.plaintext, uint64(origin.PublishedAtMicros))
+	}
 	b.messageCount++
 }
 
@@ -98,7 +131,7 @@ func (d *Decrypter) DecryptBatch(frame Frame, key payloadkey.Key) (Messages, err
 
 func decodeMessages(header Header, plaintext []byte) (Messages, error) {
 	messageCount, remainder := 0, plaintext
-	for _, end := splitMessage(remainder); end > 0; _, end = splitMessage(remainder) {
+	for _, _, end := splitMessage(remainder); end > 0; _, _, end = splitMessage(remainder) {
 		messageCount, remainder = messageCount+1, remainder[end:]
 	}
 	if len(remainder) > 0 || messageCount != header.MessageCount {
@@ -109,15 +142,23 @@ func decodeMessages(header Header, plaintext []byte) (Messages, error) {
 }
 
 // splitMessage returns an end of 0 unless plaintext starts with a whole message.
-func splitMessage(plaintext []byte) (payloadOffset, end int) {
+func splitMessage(plaintext []byte) (payloadOffset, payloadEnd, end int) {
 	if len(plaintext) < messageOverhead {
-		return 0, 0
+		return 0, 0, 0
 	}
-	payloadOffset, payloadSize := messageOverhead+int(plaintext[0]), int(binary.BigEndian.Uint16(plaintext[1:]))
-	if payloadOffset+payloadSize > len(plaintext) || payloadSize > MaxPayloadSize {
-		return 0, 0
+	length := int(binary.BigEndian.Uint16(plaintext[1:]))
+	payloadOffset = messageOverhead + int(plaintext[0])
+	payloadEnd = payloadOffset + length&^retainedFlag
+	if end = payloadEnd; length&retainedFlag != 0 {
+		if end >= len(plaintext) || plaintext[end] != 0 && plaintext[end] != originSize {
+			return 0, 0, 0
+		}
+		end += 1 + int(plaintext[end])
 	}
-	return payloadOffset, payloadOffset + payloadSize
+	if end > len(plaintext) || payloadEnd-payloadOffset > MaxPayloadSize || end > payloadEnd+1 && binary.BigEndian.Uint64(plaintext[end-originSize:]) == 0 {
+		return 0, 0, 0
+	}
+	return payloadOffset, payloadEnd, end
 }
 
 // Messages are the unread messages of a decrypted batch. The zero value has none.
@@ -128,12 +169,16 @@ type Messages struct {
 
 // TakeMessage returns the next message, whose payload is part of the frame. After the last it releases the frame.
 func (m *Messages) TakeMessage() (message Message, exists bool) {
-	payloadOffset, end := splitMessage(m.plaintext)
+	payloadOffset, payloadEnd, end := splitMessage(m.plaintext)
 	if end == 0 {
 		m.plaintext = nil
 		return Message{}, false
 	}
-	message = Message{Sequence: m.sequence, Subject: string(m.plaintext[messageOverhead:payloadOffset]), Payload: m.plaintext[payloadOffset:end:end]}
+	message = Message{Sequence: m.sequence, Subject: string(m.plaintext[messageOverhead:payloadOffset]), Payload: m.plaintext[payloadOffset:payloadEnd:payloadEnd]}
+	if message.IsRetained = end > payloadEnd; end > payloadEnd+1 {
+		origin := m.plaintext[end-originSize:]
+		message.Origin = Origin{protocol.Sequence(binary.BigEndian.Uint64(origin)), int64(binary.BigEndian.Uint64(origin[8:]))}
+	}
 	m.sequence, m.plaintext = m.sequence+1, m.plaintext[end:]
 	return message, true
 }

@@ -12,6 +12,7 @@ import (
 func FuzzDecodePlaintext(f *testing.F) {
 	f.Add([]byte("\x02\x00\x03eqabc\x00\x00\x00"), uint8(2))
 	f.Add([]byte("\x02\x00\x09eqabc"), uint8(1))
+	f.Add([]byte("\x01\x80\x01ab\x00\x01\x80\x01ab\x10sequencetime...."), uint8(2))
 	f.Fuzz(func(t *testing.T, plaintext []byte, messageCount uint8) {
 		messages, err := decodeMessages(Header{FirstSequence: 1, MessageCount: int(messageCount)}, plaintext)
 		if err != nil {
@@ -20,7 +21,7 @@ func FuzzDecodePlaintext(f *testing.F) {
 		}
 		var builder BatchBuilder
 		for message, exists := messages.TakeMessage(); exists; message, exists = messages.TakeMessage() {
-			builder.AddMessage(message.Subject, message.Payload)
+			builder.AddMessage(message)
 		}
 		require.EqualValues(t, messageCount, builder.GetMessageCount())
 		require.True(t, bytes.Equal(plaintext, builder.plaintext))

@@ -23,7 +23,8 @@ const (
 	flagsOffset         = uncertaintyOffset + 8
 	timeOffset          = flagsOffset + 1
 	keyIDOffset         = timeOffset + 8
-	ciphertextOffset    = keyIDOffset + 8
+	retainedOffset      = keyIDOffset + 8
+	ciphertextOffset    = retainedOffset + 8
 )
 
 const (
@@ -55,8 +56,11 @@ type Header struct {
 	UncertainBefore Generation
 	// PublishedAtMicros is network time in Unix microseconds.
 	PublishedAtMicros int64
-	// KeyID names the payload key of a Batch, and is otherwise 0.
+	// KeyID names the payload key of the stream's last batch, or is 0 if the publisher does not know that batch.
 	KeyID payloadkey.ID
+	// RetainedAfter, unless 0, precedes the value of every retained subject. The batches above it are of the hour of KeyID,
+	// or of the one before.
+	RetainedAfter protocol.Sequence
 }
 
 // GetRun returns the run that signed the frame.
@@ -69,6 +73,14 @@ func (h Header) GetHead() protocol.Sequence {
 	}
 	return h.GetNextSequence() - 1
 }
+
+// GetLastValuesCursor returns the position above which the stream's last values lie: its last message, and those of its retained subjects.
+func (h Header) GetLastValuesCursor() protocol.Sequence {
+	return cmp.Or(h.RetainedAfter, max(h.GetHead(), 1)-1)
+}
+
+// GetLastValuesHour returns the first of the two hours whose payload keys decrypt the last values.
+func (h Header) GetLastValuesHour() payloadkey.Hour { return max(h.KeyID.GetHour(), 1) - 1 }
 
 // GetNextSequence returns the sequence number of the run's next message after this frame.
 func (h Header) GetNextSequence() protocol.Sequence {
@@ -156,6 +168,7 @@ func decodeFields(frame Frame) (Header, error) {
 		IsProvisional:     body[flagsOffset]&provisionalFlag != 0,
 		PublishedAtMicros: int64(binary.BigEndian.Uint64(body[timeOffset:])),
 		KeyID:             payloadkey.ID(binary.BigEndian.Uint64(body[keyIDOffset:])),
+		RetainedAfter:     protocol.Sequence(binary.BigEndian.Uint64(body[retainedOffset:])),
 	}
 	if body[flagsOffset] >= flagLimit || !header.isConsistent() {
 		return Header{}, fmt.Errorf("%w: inconsistent header %+v with flags %d", ErrMalformedFrame, header, body[flagsOffset])
@@ -167,7 +180,7 @@ func (h Header) isConsistent() bool {
 	generation := GetGeneration(h.FirstSequence)
 	index := int64(h.FirstSequence % (1 << indexBits))
 	if generation < MinGeneration || generation >= generationLimit || h.RunID == 0 || (h.Type == TypeBatch) != (h.MessageCount > 0) ||
-		h.BatchNumber == 0 || int64(h.BatchNumber) > index || index-1+int64(h.MessageCount) > MaxRunLength {
+		h.BatchNumber == 0 || int64(h.BatchNumber) > index || index-1+int64(h.MessageCount) > MaxRunLength || h.RetainedAfter > 0 && h.RetainedAfter >= h.GetHead() {
 		return false
 	}
 	if h.BatchNumber == 1 {
@@ -192,4 +205,5 @@ func (h Header) encodeFields(body []byte) {
 	}
 	binary.BigEndian.PutUint64(body[timeOffset:], uint64(h.PublishedAtMicros))
 	binary.BigEndian.PutUint64(body[keyIDOffset:], uint64(h.KeyID))
+	binary.BigEndian.PutUint64(body[retainedOffset:], uint64(h.RetainedAfter))
 }

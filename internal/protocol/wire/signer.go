@@ -18,6 +18,9 @@ type SignerConfig struct {
 	// Previous and UncertainBefore are the Header fields of the frames up to the run's first batch.
 	Previous        protocol.Sequence
 	UncertainBefore Generation
+	// KeyID and RetainedAfter are those of the frame whose head is Previous.
+	KeyID         payloadkey.ID
+	RetainedAfter protocol.Sequence
 }
 
 // Signer numbers, encrypts and signs the frames of one run. It is not safe for concurrent use.
@@ -31,18 +34,19 @@ type Signer struct {
 func NewSigner(config SignerConfig) *Signer {
 	return &Signer{config: config, next: Header{
 		Stream: config.Stream, RunID: config.Run.ID, BatchNumber: 1, FirstSequence: config.Run.Generation.GetFirstSequence(),
-		Previous: config.Previous, UncertainBefore: config.UncertainBefore,
+		Previous: config.Previous, UncertainBefore: config.UncertainBefore, KeyID: config.KeyID, RetainedAfter: config.RetainedAfter,
 	}}
 }
 
-// GetNextHeader returns the numbering of the next frame, without its type, message count, time and key.
+// GetNextHeader returns the numbering of the next frame, without its type, message count and time.
 func (s *Signer) GetNextHeader() Header { return s.next }
 
 // SignBatch returns the Batch frame of builder's messages, of which there is at least one, and resets builder.
 // The caller keeps the run within MaxRunLength.
 func (s *Signer) SignBatch(builder *BatchBuilder, publishTime time.Time, keyID payloadkey.ID, key payloadkey.Key) Frame {
+	s.next.KeyID, s.next.RetainedAfter = keyID, builder.RetainedAfter
 	header := s.next
-	header.Type, header.MessageCount, header.KeyID = TypeBatch, builder.messageCount, keyID
+	header.Type, header.MessageCount = TypeBatch, builder.messageCount
 	frame := newFrame(TypeBatch, ciphertextOffset+len(builder.plaintext)+tagSize)
 	aead, nonce := s.cipher.prepareBatch(key, header)
 	aead.Seal(frame.Body()[:ciphertextOffset], nonce, builder.plaintext, nil)

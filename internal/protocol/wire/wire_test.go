@@ -35,7 +35,7 @@ func signFrames() []wire.Frame {
 func TestLargestBatchRoundTrips(t *testing.T) {
 	expected := []wire.Message{{Subject: strings.Repeat("s", wire.MaxSubjectSize), Payload: bytes.Repeat([]byte("secret"), wire.MaxPayloadSize)[:wire.MaxPayloadSize]}}
 	var builder wire.BatchBuilder
-	for builder.AddMessage(expected[0].Subject, expected[0].Payload); builder.HasCapacity(wire.GetMessageSize("", nil)); builder.AddMessage("", nil) {
+	for builder.AddMessage(expected[0]); builder.HasCapacity(new(wire.Message).GetSize()); builder.AddMessage(wire.Message{}) {
 		expected = append(expected, wire.Message{Payload: []byte{}})
 	}
 	sequence := wire.MinGeneration.GetFirstSequence()
@@ -139,7 +139,7 @@ func TestSharedVerifierRemembersOnlyExactFramesOfTheCurrentKey(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, header)
 		}
-		for _, index := range []int{wire.HeaderSize, len(frame) - 1, len(frame) - 1} {
+		for _, index := range []int{wire.HeaderSize, len(frame) - 9, len(frame) - 9} {
 			altered := slices.Clone(frame)
 			altered[index] ^= 1
 			_, err := verifier.VerifyFrame(altered)

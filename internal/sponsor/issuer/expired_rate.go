@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,9 +57,9 @@ func (i *Issuer) hasPublisherStopped(ctx context.Context, route *apiv1.StreamRou
 			continue
 		}
 		requests.Go(func() {
-			if signedAt, err := i.fetchSigningTime(ctx, route, relay); err != nil {
+			if header, err := i.fetchLastHeader(ctx, route, relay); err != nil {
 				i.config.Logger.Debug("a relay shows no head", "stream", route.GetStreamId(), "error", err)
-			} else if wire.IsPublisherStopped(askedAt, signedAt, i.epochLength) {
+			} else if wire.IsPublisherStopped(askedAt, header.GetPublishTime(), i.epochLength) {
 				stoppedCount.Add(1)
 			} else {
 				isRunning.Store(true)
@@ -71,20 +70,20 @@ func (i *Issuer) hasPublisherStopped(ctx context.Context, route *apiv1.StreamRou
 	return !isRunning.Load() && int(stoppedCount.Load()) > protocol.CountRelays(route)/2
 }
 
-// fetchSigningTime returns the publish time of the relay's last frame, or the start of Unix time if it has none.
-func (i *Issuer) fetchSigningTime(ctx context.Context, route *apiv1.StreamRoute, relay *apiv1.RelayEndpoint) (time.Time, error) {
+// fetchLastHeader returns the relay's last frame, or the zero Header if it has none.
+func (i *Issuer) fetchLastHeader(ctx context.Context, route *apiv1.StreamRoute, relay *apiv1.RelayEndpoint) (wire.Header, error) {
 	key := identity.GenerateKey()
 	connection, ack, err := relayclient.Subscribe(ctx, i.config.Dial, relay, i.network, key, &apiv1.Subscribe{
 		Ticket: ticket.NewStream(i.network, route).Issue(i.config.ServiceKey, 0, key.Public(), i.getTime().Add(headTimeout+ticket.MinLifetime)),
 		Mode:   &apiv1.SetMode{Start: apiv1.Start_START_REPAIR_ONLY},
 	})
 	if err != nil {
-		return time.Time{}, err
+		return wire.Header{}, err
 	}
 	connection.Close()
 	header, err := wire.NewRouteVerifier(i.network, route).VerifyProof(ack.GetHeadProof())
 	if err != nil {
-		return time.Time{}, fmt.Errorf("head proof of relay %d: %w", relay.GetRelayId(), err)
+		return wire.Header{}, fmt.Errorf("head proof of relay %d: %w", relay.GetRelayId(), err)
 	}
-	return header.GetPublishTime(), nil
+	return header, nil
 }

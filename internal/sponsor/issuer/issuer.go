@@ -85,9 +85,10 @@ type Issuer struct {
 	payloadKeys *lru.Cache[payloadKeyRange, []payloadkey.Key]
 	tickets     *prometheus.CounterVec
 
-	events   eventQueue
-	election election
-	listings *listingSchedule
+	events     eventQueue
+	election   election
+	listings   *listingSchedule
+	lastFrames *lastFrameCache
 
 	// sentinels selects the size of a peer's budget.
 	sentinels sentinelCheck
@@ -125,8 +126,8 @@ func New(config Config) (*Issuer, error) {
 		claims: claims.NewStore(claims.Config{
 			Parameters: config.Ledger.Genesis().GetParameters(), MaxReceipts: config.MaxTickets, Path: config.ClaimFile, IssuerIndex: config.ShardIndex, Logger: config.Logger,
 		}),
-		listings: newListingSchedule(),
-		events:   eventQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
+		listings: newListingSchedule(), lastFrames: newLastFrameCache(),
+		events: eventQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused.",
 		}, []string{"outcome"}),

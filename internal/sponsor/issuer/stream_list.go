@@ -1,11 +1,13 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
 	"maps"
+	"net"
 	"slices"
 	"sort"
 	"strings"
@@ -40,11 +42,11 @@ func newListingSchedule() *listingSchedule {
 	return &listingSchedule{accounts: accounts}
 }
 
-// reserveDelay takes a token's subject, which is empty for public access.
+// reserveDelay takes a token's subject or, for public access, the caller's host.
 func (s *listingSchedule) reserveDelay(subject string, now protocol.Timestamp, maxDelay time.Duration) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if dueAt, _ := s.accounts.Get(subject); dueAt > now && subject != "" {
+	if dueAt, _ := s.accounts.Get(subject); dueAt > now {
 		return dueAt.Sub(now)
 	}
 	s.lastAt = min(max(s.lastAt.Add(listingInterval), now.Add(issuerclient.MinListingDelay)), now.Add(maxDelay))
@@ -107,10 +109,17 @@ func (i *Issuer) ListAdmittedStreams(ctx context.Context, request *apiv1.ListAdm
 	digest := fnv.New64a()
 	_, _ = digest.Write([]byte(strings.Join(names, "\x00")))
 	response := &apiv1.ListAdmittedStreamsResponse{
-		Digest: digest.Sum64() | 1, PollAfterMs: i.listings.reserveDelay(claims.Subject, now, wire.GetRetentionTime(i.epochLength)/2).Milliseconds(),
+		Digest: digest.Sum64() | 1, PollAfterMs: i.listings.reserveDelay(cmp.Or(claims.Subject, getCallerHost(ctx)), now, wire.GetRetentionTime(i.epochLength)/2).Milliseconds(),
 	}
 	if response.Digest != request.GetKnownDigest() {
 		response.Names = names
 	}
 	return response, nil
+}
+
+func getCallerHost(ctx context.Context) (host string) {
+	if call, exists := connect.CallInfoForHandlerContext(ctx); exists {
+		host, _, _ = net.SplitHostPort(call.Peer().Addr)
+	}
+	return host
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -82,7 +83,11 @@ func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, reque
 		return nil, connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
 	}
-	return i.issueGrant(request, claims, routes, route, now)
+	grant, err := i.issueGrant(request, claims, routes, route, now)
+	if err == nil {
+		grant.PayloadKeys = slices.Concat(grant.PayloadKeys, i.deriveLastValueKeys(ctx, route, payloadkey.ID(request.GetMissingKeyId()), now))
+	}
+	return grant, err
 }
 
 // findProvenTicket returns nil unless the request has a genuine ticket of subscriber, and its holder's signature. A relay
@@ -152,17 +157,25 @@ func (i *Issuer) withPreviousKey(stream ticket.Stream, route *apiv1.StreamRoute)
 	return stream
 }
 
-func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.StreamScope, now protocol.Timestamp, accessDuration time.Duration) (keys []*apiv1.PayloadKey) {
-	firstHour := payloadkey.GetHour(now.Add(-wire.GetRetentionTime(i.epochLength) - publisherClockTolerance).Time())
-	lastHour := payloadkey.GetHour(now.Add(accessDuration + publisherClockTolerance).Time())
-	for _, publisherKey := range listRecentPublisherKeys(route, now.Add(-wire.GetRetentionTime(i.epochLength)-publisherClockTolerance)) {
+// getOldestKeyTime returns the start of the time whose payload keys every grant has.
+func (i *Issuer) getOldestKeyTime(now protocol.Timestamp) protocol.Timestamp {
+	return now.Add(-wire.GetRetentionTime(i.epochLength) - publisherClockTolerance)
+}
+
+func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.StreamScope, now protocol.Timestamp, accessDuration time.Duration) []*apiv1.PayloadKey {
+	return i.deriveKeysOfPeriod(route, scope, i.getOldestKeyTime(now), now.Add(accessDuration+publisherClockTolerance), now)
+}
+
+func (i *Issuer) deriveKeysOfPeriod(route *apiv1.StreamRoute, scope protocol.StreamScope, start, end, now protocol.Timestamp) (keys []*apiv1.PayloadKey) {
+	firstHour, lastHour := payloadkey.GetHour(start.Time()), payloadkey.GetHour(end.Time())
+	for _, publisherKey := range listRecentPublisherKeys(route, start) {
 		secret, err := i.getSecret(publisherKey)
 		if err != nil { // The key is absent, or cannot sign a batch either.
 			continue
 		}
 		for _, secret := range append([]payloadkey.Secret{secret}, i.config.SecretStore.ListReplacedSecrets(identity.PublicKey(publisherKey))...) {
 			keys = append(keys, i.listKeys(payloadKeyRange{secret, scope, firstHour}, lastHour)...)
-			lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // A replaced key gets no future hours.
+			lastHour = min(lastHour, payloadkey.GetHour(now.Add(publisherClockTolerance).Time())) // A replaced key gets no future hours.
 		}
 	}
 	return keys

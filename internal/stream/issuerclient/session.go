@@ -47,6 +47,8 @@ func (e *ClosedStreamError) supersedes(other *ClosedStreamError) bool {
 type Session struct {
 	// UsesWebSocket states the subscription's transport. Set it before the first RequestGrant.
 	UsesWebSocket bool
+	// MissingKey is IssueTicketRequest.missing_key_id.
+	MissingKey atomic.Uint64
 
 	pool              *Pool
 	firstAddress      string
@@ -142,7 +144,7 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, state *sessio
 	ctx = withRenewalPass(ctx, state.renewalPass)
 	exchange := grantExchange{pool: s.pool, held: state, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
-		PreviousTicket: state.ticket, PreviousRoute: previousRoute, Websocket: s.UsesWebSocket,
+		PreviousTicket: state.ticket, PreviousRoute: previousRoute, Websocket: s.UsesWebSocket, MissingKeyId: s.MissingKey.Load(),
 	}}
 	if state.ticket != nil {
 		exchange.request.ReleaseSignature = ticket.SignRelease(s.subscriberKey, state.stream.Network, state.ticket)

@@ -71,10 +71,11 @@ func (s *Stream) admitMessage(now time.Time) bool {
 	return !s.history.isFull()
 }
 
-// trimHistory removes the confirmed batches that are old or exceed the budget.
+// trimHistory removes the confirmed batches that exceed the budget, or are old and have no last value.
 func (s *Stream) trimHistory(now time.Time) {
 	for len(s.history.batches) > 0 && s.history.batches[0].last <= s.confirmation.confirmed &&
-		(s.history.isFull() || now.Sub(s.history.batches[0].sealedAt) > wire.GetRetentionTime(s.config.EpochLength)) {
+		(s.history.isFull() || now.Sub(s.history.batches[0].sealedAt) > wire.GetRetentionTime(s.config.EpochLength) &&
+			s.history.batches[0].last <= s.signer.GetNextHeader().GetLastValuesCursor()) {
 		s.history.removeOldest()
 	}
 }

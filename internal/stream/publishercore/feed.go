@@ -93,6 +93,9 @@ func (s *Stream) SetRoute(now time.Time, route Route) {
 	for index, relay := range route.Relays {
 		feeds[index] = cmp.Or(s.findFeed(relay), &feed{relay: relay})
 	}
+	if route.Secret != s.route.Secret {
+		s.values.markOverdue() // Issuers keep a replaced secret only for the retention time.
+	}
 	s.route, s.feeds, s.keyID = route, feeds, 0
 	for _, feed := range feeds {
 		feed.needsRoute = route.Frame != nil

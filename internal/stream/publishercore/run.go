@@ -147,9 +147,16 @@ func (s *Stream) continueInGeneration(now time.Time, generation wire.Generation,
 }
 
 func (s *Stream) startGeneration(now time.Time, generation wire.Generation, previous protocol.Sequence, uncertainBefore wire.Generation) {
+	var last wire.Header
+	if s.signer != nil {
+		last = s.signer.GetNextHeader()
+	} else {
+		last = s.inheritValues(previous, uncertainBefore != 0)
+	}
 	s.signer = wire.NewSigner(wire.SignerConfig{
 		Key: s.config.Key, Network: s.config.Network, Scope: s.config.Scope, Stream: s.config.Stream,
 		Run: wire.Run{Generation: generation, ID: s.config.RunID}, Previous: previous, UncertainBefore: uncertainBefore,
+		KeyID: last.KeyID, RetainedAfter: last.RetainedAfter,
 	})
 	s.phase, s.run.firstGeneration, s.actions.HasProgress = phaseRunning, cmp.Or(s.run.firstGeneration, generation), true
 	s.updateFlags(now)

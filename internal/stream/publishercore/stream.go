@@ -86,6 +86,8 @@ type Actions struct {
 	// NeedsLedger means that the driver must submit GetRunUpdate, read the stream's log, and pass it to HandleRunLog. It
 	// calls HandleLedgerFailure after each failed attempt, and repeats it, also for a stream that has stopped.
 	NeedsLedger bool
+	// NeedsLastValues means that the driver must fetch GetInheritedRange from the relays, for HandleInheritedBatches.
+	NeedsLastValues bool
 	// Warnings are for the log.
 	Warnings []error
 }
@@ -123,6 +125,7 @@ type Stream struct {
 	keyID       payloadkey.ID
 	key         payloadkey.Key
 
+	values       lastValues
 	history      history
 	confirmation confirmation
 	pacer        pacer
@@ -154,26 +157,38 @@ func (s *Stream) TakeActions() Actions {
 	return actions
 }
 
-// Publish copies a valid message into the open batch. It returns ErrWouldBlock until the run has started, and under
-// backpressure.
+// Publish is PublishMessage for a message that does not ask to be retained.
 func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protocol.Sequence, error) {
+	return s.PublishMessage(now, wire.Message{Subject: subject, Payload: payload})
+}
+
+// PublishMessage copies a valid message into the open batch. It returns ErrWouldBlock until the run has started and has
+// its predecessor's last values, and under backpressure.
+func (s *Stream) PublishMessage(now time.Time, message wire.Message) (protocol.Sequence, error) {
 	if s.stopCause != nil {
 		return 0, s.stopCause
 	}
-	size := wire.GetMessageSize(subject, payload)
-	if s.phase != phaseRunning || !s.admitMessage(now) {
+	if s.phase != phaseRunning || s.values.isInheriting() || !s.admitMessage(now) {
 		return 0, ErrWouldBlock
 	}
+	if message.IsRetained || len(s.values.bySubject) > 0 {
+		return s.publishBesideValues(now, message)
+	}
+	return s.addMessage(now, message), nil
+}
+
+func (s *Stream) addMessage(now time.Time, message wire.Message) protocol.Sequence {
+	size := message.GetSize()
 	s.checkRunLength(now)
 	if !s.builder.HasCapacity(size) {
 		s.SealBatch(now)
 	}
 	sequence := s.getNextSequence()
-	s.builder.AddMessage(subject, payload)
+	s.builder.AddMessage(message)
 	s.confirmation.recordMessage(now, sequence)
 	s.pacer.recordMessage(now, size, s.route.DeclaredRate)
 	s.actions.HasOpenedBatch = s.actions.HasOpenedBatch || s.builder.GetMessageCount() == 1
-	return sequence, nil
+	return sequence
 }
 
 func (s *Stream) getNextSequence() protocol.Sequence {
@@ -201,6 +216,7 @@ func (s *Stream) SealBatch(now time.Time) {
 		s.keyID, s.key = s.route.Secret.DeriveKey(s.config.Scope, hour)
 	}
 	s.ownRate.addMessages(networkTime, s.config.EpochLength, s.builder.GetMessageCount())
+	s.builder.RetainedAfter = s.values.sealBatch(s.history.head, networkTime)
 	frame := s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key)
 	s.history.appendBatch(now, frame, s.confirmation.published)
 	s.averagePacer.recordBatch(now, len(frame))
@@ -332,6 +348,7 @@ func (s *Stream) Stop(cause error) {
 		s.requestEnd()
 	}
 	s.phase, s.stopCause, s.builder, s.actions.HasProgress = phaseStopped, cause, wire.BatchBuilder{}, true
+	s.values = lastValues{}
 	for len(s.history.batches) > 0 {
 		s.history.removeOldest()
 	}

@@ -298,7 +298,7 @@ func TestRestartedRelayGetsRecentHistory(t *testing.T) {
 	require.InEpsilon(t, maxReplayBytes, len(w.readStream(0, 0))*10_000, 0.02, "without a peer that has the history, it comes in order")
 
 	w.advanceTime(wire.GetRetentionTime(epochLength) + wire.GetHeartbeatInterval(epochLength))
-	require.Zero(t, p.history.getSize())
+	require.Len(t, p.history.batches, 1, "only the last value stays")
 	w.restartRelays(0)
 	w.waitUntil(func() bool { return w.relays[0].log.GetHead() == p.history.head })
 }

@@ -28,13 +28,13 @@ type fetch struct {
 	request *apiv1.Fetch
 }
 
-// authorizePeer returns the stream if key may fetch and probe it.
-func (s *Server) authorizePeer(c *connection, id uint32, key identity.PublicKey) (*stream, error) {
+// authorizePeer returns the stream if key may probe it, and fetch a live feed or, with isRange, a range.
+func (s *Server) authorizePeer(c *connection, id uint32, key identity.PublicKey, isRange bool) (*stream, error) {
 	st, err := s.getStream(protocol.StreamID(id))
 	if err != nil {
 		return nil, err
 	}
-	if err := st.route.Load().authorizePeer(key); err != nil {
+	if err := st.route.Load().authorizePeer(key, isRange); err != nil {
 		return nil, err
 	}
 	c.recordAuthorization()
@@ -49,7 +49,7 @@ func (s *Server) authorizeFetch(c *connection, key identity.PublicKey, frame wir
 	if err := frame.DecodeControl(&request); err != nil {
 		return nil, err
 	}
-	st, err := s.authorizePeer(c, request.GetStreamId(), key)
+	st, err := s.authorizePeer(c, request.GetStreamId(), key, request.GetUntilSequence() != 0)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (f *fetch) start() error {
 	st.addFeedLocked(&f.feed)
 	mode := &apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.request.GetAfterSequence()}
 	if mode.AfterSequence == 0 && st.log.GetByteCount() > maxFirstFetchBytes {
-		mode.Start = apiv1.Start_START_LATEST
+		mode.AfterSequence = uint64(st.log.GetLatestCursor())
 	}
 	st.mutex.Unlock()
 	defer f.flush()
@@ -106,5 +106,5 @@ func (f *fetch) handleFrames(frames []wire.Frame) error {
 }
 
 func (f *fetch) checkTimeouts(now time.Time) error {
-	return cmp.Or(f.feed.checkTimeouts(now), f.stream.route.Load().authorizePeer(f.id.key))
+	return cmp.Or(f.feed.checkTimeouts(now), f.stream.route.Load().authorizePeer(f.id.key, f.id.isRange))
 }

@@ -213,11 +213,15 @@ func TestBacklogThatIsNotRetainedShowsInTheAcknowledgement(t *testing.T) {
 	require.EqualValues(t, base+4, subscriber.ack.GetAfterSequence())
 	subscriber.expectFrames(batches[4:]...)
 
+	last := signBatches(publisher.run, 1, wire.MaxPayloadSize) // It is too large to share a segment.
+	publisher.publishFrames(last...)
+	subscriber.expectFrames(last...)
 	f.advanceClock(wire.GetRetentionTime(testEpochLength) + time.Second)
-	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == 0 })
-	ack := f.subscribeAt(0, startAfter(base+1)).ack
-	require.EqualValues(t, base+6, ack.GetAfterSequence())
-	require.EqualValues(t, wire.NewHeadProof(batches[5]), ack.GetHeadProof())
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == len(last[0]) })
+	subscriber = f.subscribeAt(0, startAfter(base+1))
+	require.EqualValues(t, base+6, subscriber.ack.GetAfterSequence())
+	require.EqualValues(t, wire.NewHeadProof(last[0]), subscriber.ack.GetHeadProof())
+	subscriber.expectFrames(last...)
 }
 
 func TestClosedStreamDrainsBeforeItsSubscriptionsClose(t *testing.T) {

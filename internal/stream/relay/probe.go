@@ -44,7 +44,7 @@ func (s *Server) authorizeProbe(c *connection, key identity.PublicKey, frame wir
 	if err != nil {
 		return nil, err
 	}
-	st, err := s.authorizePeer(c, probe.GetStreamId(), key)
+	st, err := s.authorizePeer(c, probe.GetStreamId(), key, false)
 	if err != nil {
 		return nil, err
 	}

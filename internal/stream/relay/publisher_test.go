@@ -226,10 +226,12 @@ func TestResendClosesAGapThatIsAlreadyEvicted(t *testing.T) {
 	f := newFixture(t, 1)
 	publisher := f.startPublisher(0)
 	batches := signBatches(publisher.run, 5, 20)
-	require.EqualValues(t, base+4, publisher.publishFrames(batches[4]).GetGapEnd())
+	publisher.publishFrames(batches[4])
+	// The last batch is never evicted, and this one is too large to share a segment.
+	require.EqualValues(t, base+4, publisher.publishFrames(signBatches(publisher.run, 1, wire.MaxPayloadSize)...).GetGapEnd())
 	f.advanceClock(wire.GetRetentionTime(testEpochLength) + time.Second)
 	publisher = f.startRun(0, publisher.run)
-	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == 0 })
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes <= wire.MaxPayloadSize+512 })
 
 	require.EqualValues(t, base+4, publisher.publishFrames(batches[1], batches[2]).GetGapEnd())
 	require.EqualValues(t, base+1, publisher.publishFrames(batches[3]).GetGapEnd())

@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 	"github.com/streamjury/streamjury/internal/stream/relay"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // pastRecentTime exceeds the time for which every batch counts as unread, and is below the retention time.
@@ -118,7 +119,9 @@ func TestBacklogOutlastsTheReconnectTimeInFreeMemory(t *testing.T) {
 	_, batches := f.abandonBacklog()
 	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
 	f.advanceClock(wire.GetRetentionTime(testEpochLength))
-	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == 0 && s.ReclaimableBytes == 0 })
+	f.waitUntil(0, func(s relay.Statistics) bool {
+		return s.HistoryBytes <= relaycore.MaxChunkBytes && s.ReclaimableBytes == 0
+	}) // The last value stays.
 }
 
 func TestBacklogOfADepartedReaderIsEvicted(t *testing.T) {

@@ -62,9 +62,9 @@ func (r *route) isKeyOfGeneration(key identity.PublicKey, generation wire.Genera
 	return (key == r.publisherKey) == (generation >= r.verifier.GetFirstGeneration())
 }
 
-// authorizePeer admits the stream's relays and its sponsor's service key.
-func (r *route) authorizePeer(key identity.PublicKey) error {
-	if r.findRelay(key) == nil && key != r.serviceKey {
+// authorizePeer admits the stream's relays and its sponsor's service key, and to the fetch of a range also its publisher.
+func (r *route) authorizePeer(key identity.PublicKey, isRange bool) error {
+	if r.findRelay(key) == nil && key != r.serviceKey && (!isRange || key != r.publisherKey) {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "key %s is not a relay of stream %d", key, r.GetStreamId())
 	}
 	return nil

@@ -97,7 +97,9 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	if outcome != relaycore.Duplicate {
 		st.acceptedAt = now
 		if outcome == relaycore.AcceptedAfterGap && previousFrameCount == 0 {
-			st.filler.floor = header.Previous
+			if st.filler.floor = min(header.Previous, header.GetLastValuesCursor()); st.filler.floor < header.Previous {
+				st.requestFillLocked() // The last values outlast relays that restart one by one.
+			}
 		} else if outcome == relaycore.AcceptedAfterGap {
 			st.server.gapCount.Add(1)
 			st.requestFillLocked()

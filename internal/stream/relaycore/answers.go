@@ -39,14 +39,21 @@ func (l *Log) NewSubscribeAck(mode *apiv1.SetMode, awaitsFill func(cursor protoc
 	switch mode.GetStart() {
 	case apiv1.Start_START_NEW, apiv1.Start_START_REPAIR_ONLY:
 	case apiv1.Start_START_AFTER:
-		cursor = max(protocol.Sequence(mode.GetAfterSequence()), l.floor)
-		if oldest := l.GetOldestCursor(); cursor < oldest && !awaitsFill(cursor) {
-			cursor = oldest
-		}
+		cursor = l.findStart(protocol.Sequence(mode.GetAfterSequence()), awaitsFill)
 	case apiv1.Start_START_LATEST:
-		cursor = l.GetLatestCursor()
+		if cursor = l.GetLatestCursor(); l.latest.RetainedAfter != 0 {
+			cursor = l.findStart(l.latest.RetainedAfter, awaitsFill)
+		}
 	default:
 		return nil, fmt.Errorf("%w: unknown start %d", wire.ErrMalformedFrame, mode.GetStart())
 	}
 	return &apiv1.SubscribeAck{Head: uint64(l.head), HeadProof: l.ProveHead(), AfterSequence: uint64(cursor), HeadRestored: l.frameCount > 0 && !l.isHeadCurrent}, nil
+}
+
+func (l *Log) findStart(after protocol.Sequence, awaitsFill func(cursor protocol.Sequence) bool) protocol.Sequence {
+	cursor := max(after, l.floor)
+	if oldest := l.GetOldestCursor(); cursor < oldest && !awaitsFill(cursor) {
+		return oldest
+	}
+	return cursor
 }

@@ -185,6 +185,8 @@ type Retention struct {
 	// The oldest batches in excess of those limits are reclaimable, and do not count toward them. They stay while the whole
 	// history is within MaxReclaimableBytes, which must not exceed MaxUnreadBytes.
 	MaxReclaimableBytes int
+	// latest is the stream's last frame. No age evicts its last values.
+	latest wire.Header
 }
 
 // hasPayloadKey reports whether a grant has the payload key of the segment's batches.
@@ -192,8 +194,8 @@ func (r *Retention) hasPayloadKey(retained *segment) bool {
 	return retained.hour >= payloadkey.GetHour(r.OldestReceiveTime.Time())
 }
 
-// Trim evicts the oldest segments that retention does not keep.
-func (h *history) Trim(retention Retention) {
+// trim evicts the oldest segments that retention does not keep.
+func (h *history) trim(retention Retention) {
 	h.unmarkReclaimable(h.searchSegments(retention.OldestCursor))
 	for h.reclaimableCount < len(h.segments) && !h.keepsOldestSegment(retention) {
 		h.reclaimableBytes += cap(h.segments[h.reclaimableCount].frames)
@@ -215,15 +217,24 @@ func (h *history) unmarkReclaimable(maxCount int) {
 // keepsOldestSegment ignores the reclaimable segments.
 func (h *history) keepsOldestSegment(retention Retention) bool {
 	switch oldest, byteCount := &h.segments[h.reclaimableCount], h.byteCount-h.reclaimableBytes; {
-	case oldest.lastReceivedAt < retention.OldestReceiveTime:
+	case oldest.lastReceivedAt < retention.OldestReceiveTime && !h.isAgeless(retention):
 		return false
 	case oldest.getLastEntry().last > retention.OldestCursor:
 		return byteCount <= retention.MaxUnreadBytes
 	case oldest.lastReceivedAt >= retention.RecentSince:
 		return byteCount <= retention.MaxRecentBytes
 	default:
-		return retention.hasPayloadKey(oldest) && byteCount <= min(retention.MaxRecentBytes, retention.MaxBytes+h.GetBytesAfter(retention.OldestCursor))
+		return (retention.hasPayloadKey(oldest) || h.isAgeless(retention)) && byteCount <= min(retention.MaxRecentBytes, retention.MaxBytes+h.GetBytesAfter(retention.OldestCursor))
 	}
+}
+
+// isAgeless reports whether the oldest segment has a last value. So is the last one before the retention time, while issuers grant
+// its key: it proves to a subscriber that nothing since is missing.
+func (h *history) isAgeless(retention Retention) bool {
+	segments := h.segments[h.reclaimableCount:]
+	return segments[0].getLastEntry().last > retention.latest.GetLastValuesCursor() ||
+		len(segments) > 1 && segments[0].lastReceivedAt < retention.OldestReceiveTime && segments[1].lastReceivedAt >= retention.OldestReceiveTime &&
+			segments[0].hour >= retention.latest.GetLastValuesHour()
 }
 
 func (h *history) keepsReclaimableSegment(retention Retention) bool {

@@ -110,6 +110,12 @@ func (l *Log) recordResend(header wire.Header) {
 	}
 }
 
+// Trim evicts the oldest batches that retention does not keep.
+func (l *Log) Trim(retention Retention) {
+	retention.latest = l.latest
+	l.trim(retention)
+}
+
 // GetHead returns the last message that an accepted frame has shown, or 0.
 func (l *Log) GetHead() protocol.Sequence { return l.head }
 

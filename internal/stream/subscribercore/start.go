@@ -26,6 +26,8 @@ type startState struct {
 	fixedAt    time.Time
 	// hedgeAt is the time before which no dial is overdue.
 	hedgeAt time.Time
+	// head is the stream's when StartLatest or StartAfter started.
+	head protocol.Sequence
 	// hasVerifiedFrame means that a live feed has had a valid frame before the start.
 	hasVerifiedFrame bool
 }
@@ -33,6 +35,7 @@ type startState struct {
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	switch link := relay.link; {
 	case event.Kind == LinkAck && s.config.Mode.Start == StartAfter:
+		s.start.head = event.Header.GetHead()
 		s.fixStart(s.config.Mode.After, wire.Header{})
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
@@ -146,20 +149,21 @@ func (s *Subscription) requestMajorityProofs() (isPending bool) {
 	return isPending
 }
 
-// startAtLatest starts below the head of the best proof. It keeps the open links that a repair may need.
+// GetStartHead returns the last message that preceded the ActionStart of StartLatest or StartAfter, as far as relays have shown.
+func (s *Subscription) GetStartHead() protocol.Sequence { return s.start.head }
+
+// startAtLatest starts below the last values of the best proof. It keeps the open links that a repair may need.
 func (s *Subscription) startAtLatest() {
 	ack := s.start.best
 	head := ack.Header.GetHead()
-	if head > 0 {
-		if ack.After >= head {
-			s.order.optional = head
-		}
-		if s.order.optional != 0 || s.relays[0].hasNoProof { // The primary's feed may never have the message.
-			s.order.knownHead = max(s.order.knownHead, head)
-		}
-		head--
+	if ack.After >= head && ack.Header.RetainedAfter == 0 {
+		s.order.optional = head
 	}
-	s.fixStart(head, ack.Header)
+	if ack.After >= head || s.relays[0].hasNoProof { // The primary's feed may never have the messages.
+		s.order.knownHead = max(s.order.knownHead, head)
+	}
+	s.start.head = head
+	s.fixStart(ack.Header.GetLastValuesCursor(), ack.Header)
 	s.deliverBatches()
 	for _, relay := range s.relays[1:] {
 		if relay.link != nil && !relay.link.isLive() && (!relay.isOpen() || !s.order.hasMissing()) {

@@ -13,8 +13,10 @@ export interface SubscribeOptions {
   subjects?: string[];
   /** Resumes after a message received earlier. By default the subscription starts at the next message. */
   afterSequence?: bigint;
-  /** Starts with the stream's latest message, if a relay retains it. */
+  /** Starts with the last values in their order: the stream's last message, and that of each retained subject. The live messages follow without a gap or a duplicate. */
   startAtLatest?: boolean;
+  /** Starts with the first message that was published at or after this time. If relays may have evicted such a message, an uncertain Gap comes first. */
+  since?: Date;
   /**
    * Receives the stream from two relays at all times, so that the failure of one causes no stall. It is off by default
    * because it doubles the traffic; turn it on where a stall of a second matters. See journal/primary-and-backup.md.
@@ -30,10 +32,29 @@ export interface SubscribeOptions {
   signal?: AbortSignal;
 }
 
+/** The options of a subscription apply to each stream. Its start applies to those that exist at first; a later one starts with its first message. */
+export interface WatchOptions extends Omit<SubscribeOptions, "streamName" | "afterSequence" | "onStatus"> {
+  /** A name that ends with "*" selects every stream with that prefix that the token admits, now or later. */
+  streamNames: string[];
+  /** Resumes an earlier watchlist. A stream without a cursor starts at since, at its last values with startAtLatest, and otherwise with all that relays retain. */
+  cursors?: ReadonlyMap<string, bigint>;
+  onStatus?: (status: Status, streamName: string) => void;
+}
+
+/**
+ * What a watchlist reports about one stream, in order.
+ *
+ * - subscribed precedes every message that is published later.
+ * - live follows the last values of startAtLatest, even if there are none.
+ * - error: the subscription has failed or ended, or the wildcard in streamName cannot be listed. The watchlist retries it from
+ *   its cursor, and does not repeat the event meanwhile. It forgets a wildcard's stream after the reason "unknown-stream".
+ */
+export type WatchEvent = { streamName: string } & (Message | Gap | { kind: "subscribed" } | { kind: "live" } | { kind: "error"; error: Error });
+
 /** One verified message. */
 export interface Message {
   kind: "message";
-  /** Increases by 1 while the publisher runs, and jumps forward at a restart. It exceeds Number.MAX_SAFE_INTEGER. */
+  /** Increases by 1, and jumps forward at a publisher's restart and beside retained subjects. It exceeds Number.MAX_SAFE_INTEGER. */
   sequence: bigint;
   /** The publisher's reading of the network's clock. */
   publishedAt: Date;
@@ -43,6 +64,8 @@ export interface Message {
   payload: Uint8Array<ArrayBuffer>;
   /** The relay that delivered this copy. */
   relayId: number;
+  /** Set on the messages that startAtLatest selects from before the start. */
+  isLastValue?: true;
 }
 
 /** The messages above after and up to through are lost. The subscription continues. */

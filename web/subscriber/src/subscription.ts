@@ -11,17 +11,22 @@ export class Subscription implements AsyncIterable<Message | Gap> {
   private readonly deliveries: AsyncGenerator<Message | Gap, void>;
 
   private constructor(private readonly driver: Driver) {
-    this.deliveries = driver.readDeliveries();
+    this.deliveries = driver.readDeliveries(false) as AsyncGenerator<Message | Gap, void>;
   }
 
   /**
    * Obtains a ticket for a fresh key and connects to a relay. Every message published afterward is delivered, or covered by a Gap.
-   * It throws a RangeError if the page has 240 subscriptions, of which one with liveBackup counts twice.
+   * It throws a RangeError if a page has 240 subscriptions, of which one with liveBackup counts twice.
    */
   static async open(options: SubscribeOptions): Promise<Subscription> {
     const driver = new Driver(parseOptions(options), await SubscriberKey.generate());
     await driver.start();
     return new Subscription(driver);
+  }
+
+  /** The afterSequence with which a later subscription gets exactly the rest. It is 0 until the loop has reached since, or has had the last values. */
+  get cursor(): bigint {
+    return this.driver.reader.cursor;
   }
 
   /** Says why no message arrives. */

@@ -9,8 +9,8 @@ import type { IssuerSession } from "../src/driver/issuer.js";
 test("an outage of the issuers does not count toward the timeout of a payload key", async (context) => {
   let nowMs = performance.now();
   context.mock.method(performance, "now", () => nowMs);
-  const queue = new DeliveryQueue([]);
-  const header = { keyId: 1n, firstSequence: 1n, messageCount: 1 };
+  const queue = new DeliveryQueue();
+  const header = { keyId: 1n, firstSequence: 1n, messageCount: 1, publishedAtMicros: 1 };
   queue.addEntry({ header, frame: new Uint8Array(1), after: 0n } as unknown as Parameters<DeliveryQueue["addEntry"]>[0]);
   const takeCount = () => queue.takeDeliveries({ decrypters: new Map() } as Grant, getTime(), true).map((taken) => taken.catch(() => [])).length;
   assert.equal(takeCount(), 0);

@@ -44,7 +44,8 @@ for (const name of Object.keys(wire.frames)) {
       messageCount: expected.messages.length,
       previous: BigInt(expected.previous),
       publishedAtMicros: Number(expected.published_at_micros),
-      keyId: isBatch ? BigInt(wire.key_id) : 0n,
+      keyId: BigInt(expected.key_id),
+      retainedAfter: BigInt(expected.retained_after),
     });
     assert.equal(getGeneration(header.firstSequence), BigInt(expected.generation));
     assert.deepEqual(await verifier.verifyProof(decodeHex(expected.head_proof)), header);
@@ -52,7 +53,14 @@ for (const name of Object.keys(wire.frames)) {
     assert.equal(splitFrame(frame.subarray(0, -1)), undefined);
     if (!isBatch) return;
     const messages = await decrypter.decryptBatch(header, frame);
-    const encoded = messages.map(({ sequence, subject, payload }) => ({ sequence: String(sequence), subject, payload: Buffer.from(payload).toString("hex") }));
+    const encoded = messages.map(({ sequence, subject, payload, isRetained, origin }) => ({
+      sequence: String(sequence),
+      subject,
+      payload: Buffer.from(payload).toString("hex"),
+      is_retained: isRetained,
+      origin_sequence: String(origin?.sequence ?? 0),
+      origin_micros: origin?.publishedAtMicros ?? 0,
+    }));
     assert.deepEqual(encoded, expected.messages);
     await assert.rejects(new Decrypter(new Uint8Array(32)).decryptBatch(header, frame), /does not decrypt/);
   });

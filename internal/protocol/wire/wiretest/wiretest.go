@@ -45,7 +45,9 @@ func (s Stream) StartRun(run wire.Run, previous protocol.Sequence, isPreviousUnc
 // Run signs the consecutive frames of one run.
 type Run struct {
 	*wire.Signer
-	stream Stream
+	// RetainedAfter applies to the next batches.
+	RetainedAfter protocol.Sequence
+	stream        Stream
 }
 
 // StartNextRun starts the next generation at this run's head, as after a clean end or, if hasCrashed, a crash.
@@ -65,9 +67,9 @@ func (r *Run) SignPayloads(publishTime time.Time, payloads ...string) wire.Frame
 
 // SignMessages returns the run's next batch. It ignores the messages' sequence numbers.
 func (r *Run) SignMessages(publishTime time.Time, messages ...wire.Message) wire.Frame {
-	var builder wire.BatchBuilder
+	builder := wire.BatchBuilder{RetainedAfter: r.RetainedAfter}
 	for _, message := range messages {
-		builder.AddMessage(message.Subject, message.Payload)
+		builder.AddMessage(message)
 	}
 	return r.SignBatch(&builder, publishTime, r.stream.KeyID, r.stream.PayloadKey)
 }

@@ -25,6 +25,8 @@ export class StartState {
   fixedAt = distantFuture;
   /** The time before which no dial is overdue. */
   hedgeAt: Time | undefined;
+  /** The stream's head when Start.LATEST or Start.AFTER started. */
+  head = 0n;
   /** A live feed has had a valid frame before the start. */
   hasVerifiedFrame = false;
 
@@ -37,6 +39,7 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
   const { mode } = core.config;
   const { link } = relay;
   if (event.kind === LinkEventKind.Ack && mode.start === Start.AFTER) {
+    core.start.head = getHead(event.header);
     fixStart(core, mode.after, emptyHeader);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
@@ -119,15 +122,15 @@ function requestMajorityProofs(core: Core): boolean {
   return isPending;
 }
 
-/** Starts below the head of the best proof. It keeps the open links that a repair may need. */
+/** Starts below the last values of the best proof. It keeps the open links that a repair may need. */
 function startAtLatest(core: Core): void {
   const { header, after } = core.start.best;
   const head = getHead(header);
-  const hasMessage = head > 0n;
-  if (hasMessage && after >= head) core.order.optional = head;
-  // The primary's feed may never have the message.
-  if (core.order.optional !== 0n || core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head);
-  fixStart(core, hasMessage ? head - 1n : head, header);
+  if (after >= head && header.retainedAfter === 0n) core.order.optional = head;
+  // The primary's feed may never have the messages.
+  if (after >= head || core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head);
+  core.start.head = head;
+  fixStart(core, header.retainedAfter || getHigher(head, 1n) - 1n, header);
   deliverBatches(core);
   for (const relay of core.backups) {
     if (relay.link && !relay.link.isLive && (!relay.isOpen || !core.order.hasMissing)) closeLink(core, relay);

@@ -1,14 +1,14 @@
-import type { Gap, Message } from "../api.js";
+import type { Gap } from "../api.js";
 import type { DeliverAction } from "../core/event.js";
 import { batchOverhead, getQueuedSize } from "../core/order.js";
-import { distantPast, millisecond, second, type Time } from "../time.js";
-import type { BatchMessage, Decrypter } from "../wire/batch.js";
+import { distantPast, second, type Time } from "../time.js";
+import type { Decrypter } from "../wire/batch.js";
 import { getHead } from "../wire/header.js";
 import { getHigher } from "../wire/sequence.js";
-import { matchesPattern, type Pattern } from "../wire/subject.js";
 import { getTime } from "./clock.js";
 import { convertToError } from "./errors.js";
 import type { Grant } from "./grant.js";
+import type { BacklogEnd, Delivery } from "./reader.js";
 
 // The queue is full at maxQueuedBytes, until it has fallen to resumeQueuedBytes. The difference is small, so that a relay
 // sees a slow reader keep reading.
@@ -24,32 +24,42 @@ interface QueuedBatch extends DeliverAction {
   decrypter: Decrypter | undefined;
 }
 
+type Entry = QueuedBatch | Gap | BacklogEnd;
+
 /** Holds the gaps and encrypted batches that the core has delivered and the application has not taken. */
 export class DeliveryQueue {
   isFull = false;
   /** The first batch has a payload key that the grant lacks. */
   isAwaitingKey = false;
-  private readonly entries: (QueuedBatch | Gap)[] = [];
+  private readonly entries: Entry[] = [];
   private size = 0;
   private missingKey = { id: -1n, since: distantPast };
 
-  constructor(private readonly patterns: Pattern[]) {}
+  /** Batches before sinceMicros are not decrypted, until one has reached it. */
+  constructor(private sinceMicros = 0) {}
 
-  addEntry(entry: QueuedBatch | Gap): void {
+  /** The payload key for which the first batch waits, or 0. */
+  get awaitedKeyId(): bigint {
+    return this.isAwaitingKey ? this.missingKey.id : 0n;
+  }
+
+  addEntry(entry: Entry): void {
     this.entries.push(entry);
     this.size += getEntrySize(entry);
     this.isFull ||= this.size >= maxQueuedBytes;
   }
 
   /** Removes the first entries, and starts to decrypt them. With mayAwaitKey it stops at a batch whose key a later grant may have. */
-  takeDeliveries(grant: Grant, answeredAt: Time, mayAwaitKey: boolean): Promise<(Message | Gap)[]>[] {
-    const taken: Promise<(Message | Gap)[]>[] = [];
+  takeDeliveries(grant: Grant, answeredAt: Time, mayAwaitKey: boolean): Promise<Delivery>[] {
+    const taken: Promise<Delivery>[] = [];
     const targetSize = this.size - maxTakenBytes;
     for (const entry of this.entries) {
-      if (entry.kind !== "gap") entry.decrypter ??= grant.decrypters.get(entry.header.keyId);
-      this.isAwaitingKey = mayAwaitKey && entry.kind !== "gap" && !entry.decrypter && this.shouldAwaitKey(answeredAt, entry.header.keyId);
+      const batch = "header" in entry && entry.header.publishedAtMicros >= this.sinceMicros ? entry : undefined;
+      if (batch) batch.decrypter ??= grant.decrypters.get(batch.header.keyId);
+      this.isAwaitingKey = mayAwaitKey && batch !== undefined && !batch.decrypter && this.shouldAwaitKey(answeredAt, batch.header.keyId);
       if (this.isAwaitingKey || this.size <= targetSize) break;
-      taken.push(entry.kind === "gap" ? Promise.resolve([entry]) : this.openBatch(entry));
+      if (batch) this.sinceMicros = 0;
+      taken.push(batch ? this.openBatch(batch) : Promise.resolve("header" in entry ? { kind: "skipped", header: entry.header } : entry));
       this.size -= getEntrySize(entry);
     }
     this.entries.splice(0, taken.length);
@@ -67,20 +77,18 @@ export class DeliveryQueue {
     return answeredAt - this.missingKey.since < payloadKeyTimeout;
   }
 
-  private async openBatch({ header, frame, after, relay, decrypter }: QueuedBatch): Promise<(Message | Gap)[]> {
-    const isSelected = ({ sequence, subject }: BatchMessage) => sequence > after && this.patterns.some((pattern) => matchesPattern(pattern, subject));
+  private async openBatch({ header, frame, after, relay, decrypter }: QueuedBatch): Promise<Delivery> {
     try {
       if (!decrypter) throw new Error(`the issuer does not grant payload key ${header.keyId}`);
       const messages = await decrypter.decryptBatch(header, frame);
-      const publishedAtMs = header.publishedAtMicros / millisecond;
-      return messages.filter(isSelected).map((message) => ({ kind: "message", ...message, publishedAt: new Date(publishedAtMs), relayId: relay }));
+      return { kind: "batch", header, relayId: relay, messages: messages.filter(({ sequence }) => sequence > after) };
     } catch (cause) {
       const through = getHead(header);
-      return [{ kind: "gap", after: getHigher(after, header.firstSequence - 1n), through, isUncertain: false, cause: convertToError(cause) }];
+      return { kind: "gap", after: getHigher(after, header.firstSequence - 1n), through, isUncertain: false, cause: convertToError(cause) };
     }
   }
 }
 
-function getEntrySize(entry: QueuedBatch | Gap): number {
-  return entry.kind === "gap" ? batchOverhead : getQueuedSize(entry.frame);
+function getEntrySize(entry: Entry): number {
+  return "frame" in entry ? getQueuedSize(entry.frame) : batchOverhead;
 }

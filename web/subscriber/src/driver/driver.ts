@@ -7,7 +7,7 @@ import type { Service } from "../core/loss_policy.js";
 import { Core } from "../core/state.js";
 import { getCoreStatus } from "../core/status.js";
 import { stepCore } from "../core/subscription.js";
-import { CloseCode } from "../generated/streamjury/v1/stream_pb.js";
+import { CloseCode, Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { millisecond } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
@@ -21,6 +21,7 @@ import type { Grant } from "./grant.js";
 import { GrantKeeper } from "./grant_keeper.js";
 import { IssuerSession } from "./issuer.js";
 import type { Settings } from "./options.js";
+import { type Live, Reader } from "./reader.js";
 import { Receipts, type Statement } from "./receipts.js";
 import { CloseError, RelayLink } from "./relay_link.js";
 import { reserveSockets } from "./socket_budget.js";
@@ -28,6 +29,11 @@ import { StatusWatcher } from "./status_watcher.js";
 
 /** Passes the events of sockets, timers and the issuer to the core, and executes its actions. */
 export class Driver {
+  readonly reader: Reader;
+  /** The cursor of reader when the iteration last waited, with nothing left to yield. */
+  idleCursor = 0n;
+  /** True from the start until the core has delivered what preceded it. */
+  private isBeforeLive = false;
   private readonly core: Core;
   private readonly issuer: IssuerSession;
   private readonly keeper: GrantKeeper;
@@ -58,7 +64,7 @@ export class Driver {
   ) {
     this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random, hasSingleDialAttempt: true });
     this.issuer = new IssuerSession(settings, key);
-    this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
+    this.keeper = new GrantKeeper(this.issuer, settings.mode.start !== Start.NEW, {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),
       handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && !this.lastTickets.has(id) && link.renewTicket(ticket)),
       handleRenewal: (previous, next) => {
@@ -69,7 +75,8 @@ export class Driver {
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
     this.receipts = new Receipts(key, this.keeper, this.issuer);
-    this.queue = new DeliveryQueue(settings.patterns);
+    this.queue = new DeliveryQueue(settings.sinceMicros);
+    this.reader = new Reader(settings);
     this.watcher = new StatusWatcher(settings, () => this.getStatus());
   }
 
@@ -81,8 +88,8 @@ export class Driver {
     const untilClose = { signal: this.lifetime.signal };
     signal?.addEventListener("abort", () => void this.close(), untilClose);
     // Without a release, each reload would count in the stream's audience until its ticket expires.
-    addEventListener("pagehide", () => void this.issuer.releaseTicket(), untilClose);
-    addEventListener("pageshow", ({ persisted }) => persisted && this.keeper.refreshGrant("urgent"), untilClose);
+    globalThis.addEventListener?.("pagehide", () => void this.issuer.releaseTicket(), untilClose);
+    globalThis.addEventListener?.("pageshow", ({ persisted }) => persisted && this.keeper.refreshGrant("urgent"), untilClose);
     this.keeper.start();
     this.observeState();
     const context = `subscription to ${JSON.stringify(streamName)} did not open within ${openTimeout / millisecond} ms`;
@@ -94,23 +101,28 @@ export class Driver {
     }
   }
 
-  async *readDeliveries(): AsyncGenerator<Message | Gap, void> {
+  async *readDeliveries(includesLive: boolean): AsyncGenerator<Message | Gap | Live, void> {
     try {
       while (!this.closed) {
         const batches = this.queue.takeDeliveries(this.keeper.credentials.grant, this.keeper.keysAnsweredAt, !this.core.hasEnded || this.refusal?.reason === "denied" || this.refusal?.reason === "untrusted");
         if (this.core.isPaused && !this.queue.isFull) this.handleEvent({ kind: EventKind.Resume });
+        this.issuer.missingKeyId = this.queue.awaitedKeyId;
         if (this.queue.isAwaitingKey) this.keeper.refreshGrant("urgent");
         this.observeState();
-        if (batches.length === 0) {
-          if (this.core.hasEnded) throw this.refusal;
+        const isLast = batches.length === 0 && this.core.hasEnded;
+        if (isLast) {
+          batches.push(Promise.resolve({ kind: "backlog-end" }));
+        } else if (batches.length === 0) {
+          this.idleCursor = this.reader.cursor;
           await this.changed.wait();
         }
         for (const batch of batches) {
-          for (const delivery of await batch) {
+          for (const delivery of this.reader.readDelivery(await batch)) {
             if (this.closed) return;
-            yield delivery;
+            if (includesLive || delivery.kind !== "live") yield delivery;
           }
         }
+        if (isLast && !this.closed) throw this.refusal;
       }
     } finally {
       void this.close();
@@ -207,6 +219,10 @@ export class Driver {
   private handleEvent(event: Event): void {
     const cause = event.kind === EventKind.Link && "error" in event.link ? event.link.error : undefined;
     for (const action of stepCore(this.core, getTime(), event)) this.executeAction(action, cause);
+    if (this.isBeforeLive && this.core.head >= this.core.start.head) {
+      this.isBeforeLive = false;
+      this.queue.addEntry({ kind: "backlog-end" });
+    }
     if (this.queue.isFull && !this.core.isPaused && !this.core.hasEnded) this.handleEvent({ kind: EventKind.Pause });
     // Most events postpone the wake time. An early tick is cheaper than a timer operation for each.
     if (this.core.wakeAt < this.timer.dueAt) this.timer.schedule(this.core.wakeAt);
@@ -234,6 +250,9 @@ export class Driver {
         return link?.requestRepair(action.after, action.until);
       case ActionKind.Report:
         return void this.receipts.signLossReport(this.createStatement(this.primaryRelayId, action.service)).then((report) => link?.sendReceipt(report));
+      case ActionKind.Start:
+        this.isBeforeLive = true;
+        return this.reader.start(action.after, this.core.start.head);
       case ActionKind.Deliver:
         this.counters.messageCount += action.header.messageCount;
         this.counters.byteCount += action.frame.length;

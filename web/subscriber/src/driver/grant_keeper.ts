@@ -47,7 +47,7 @@ export class GrantKeeper {
 
   constructor(
     private readonly issuer: IssuerSession,
-    private readonly isResumed: boolean,
+    private readonly hasBacklog: boolean,
     private readonly listener: GrantListener,
   ) {}
 
@@ -160,7 +160,7 @@ export class GrantKeeper {
     if (this.current && continued) {
       this.current = { grant, ticket: this.current.ticket };
     } else {
-      this.series = new TicketSeries(this.current || this.isResumed ? [] : grant.message.limitedTickets);
+      this.series = new TicketSeries(this.current || this.hasBacklog ? [] : grant.message.limitedTickets);
       this.current = { grant, ticket: this.series.ticket ?? grant.ticket };
     }
     this.error = this.refresh = undefined;

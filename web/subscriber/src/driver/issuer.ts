@@ -97,13 +97,23 @@ async function fetchFromIssuer(input: RequestInfo | URL, init?: RequestInit): Pr
   throw new ConnectError(`HTTP ${response.status} that is no answer of an issuer`, Code.Unknown);
 }
 
-function createIssuer(url: string): Issuer {
+export async function getToken({ token = "" }: Pick<Settings, "token">): Promise<string> {
+  try {
+    return (await applyTimeout(typeof token === "function" ? token() : token, tokenTimeout, () => new Error("the function timed out"))).trim();
+  } catch (cause) {
+    throw wrapError("token", cause);
+  }
+}
+
+export function createIssuer(url: string): Issuer {
   const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, defaultTimeoutMs: requestTimeoutMs, fetch: fetchFromIssuer });
   return { url, client: createClient(IssuerService, transport) };
 }
 
 /** One subscription's side of the exchange with its sponsor's issuers. It fails over among them, and follows a replaced service key. */
 export class IssuerSession {
+  /** The payload key that the subscription waits for, or 0. */
+  missingKeyId = 0n;
   private readonly issuers: Issuer[];
   private trust: Trust | undefined;
   /** release is signed in advance, because a page that unloads cannot wait for WebCrypto. */
@@ -157,9 +167,9 @@ export class IssuerSession {
 
   private async exchangeGrant(signal: AbortSignal, fields: Request = {}): Promise<Grant> {
     const { streamName } = this.settings;
-    const token = await this.getToken();
+    const token = await getToken(this.settings);
     const { ticket: previousTicket, signature: releaseSignature } = this.latest?.release ?? {};
-    const request = { streamName, token, subscriberKey: this.key.publicKey, previousTicket, releaseSignature, websocket: true, ...fields };
+    const request = { streamName, token, subscriberKey: this.key.publicKey, previousTicket, releaseSignature, websocket: true, missingKeyId: this.missingKeyId, ...fields };
     const failures = new Map<Issuer, Error>();
     const listRemaining = () => this.issuers.filter((issuer) => !failures.has(issuer));
     try {
@@ -240,15 +250,6 @@ export class IssuerSession {
   /** Removes the subscription from its stream's audience. If that fails, the ticket's expiry does. */
   async releaseTicket(): Promise<void> {
     await this.latest?.issuer.client.releaseTicket(this.latest.release).catch(() => {});
-  }
-
-  private async getToken(): Promise<string> {
-    const { token = "" } = this.settings;
-    try {
-      return (await applyTimeout(typeof token === "function" ? token() : token, tokenTimeout, () => new Error("the function timed out"))).trim();
-    } catch (cause) {
-      throw wrapError("token", cause);
-    }
   }
 
   private async verifyGrant(issuer: Issuer, message: GrantMessage): Promise<Offer> {

@@ -2,7 +2,7 @@ import type { SubscribeOptions } from "../api.js";
 import type { Mode } from "../core/link_event.js";
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { type Duration, millisecond } from "../time.js";
-import { maxSequence } from "../wire/sequence.js";
+import { maxSequence, oldestCursor } from "../wire/sequence.js";
 import { parsePattern, type Pattern } from "../wire/subject.js";
 
 const defaultOpenTimeoutMs = 20_000;
@@ -15,6 +15,8 @@ export interface Settings extends Pick<SubscribeOptions, "streamName" | "token" 
   minSerial: bigint;
   patterns: Pattern[];
   mode: Mode;
+  /** Unix microseconds, or undefined. */
+  sinceMicros: number | undefined;
   openTimeout: Duration;
 }
 
@@ -31,6 +33,7 @@ export function parseOptions(options: SubscribeOptions): Settings {
     ...parsePinnedKey(pinnedKey),
     patterns: (subjects.length > 0 ? subjects : [""]).map(parsePattern),
     mode: parseMode(options),
+    sinceMicros: options.since && options.since.getTime() * millisecond,
     openTimeout: openTimeoutMs * millisecond,
   };
 }
@@ -43,18 +46,21 @@ function parsePinnedKey(text: string | undefined): Pick<Settings, "pinnedKey" | 
   return { pinnedKey: Uint8Array.from(key.matchAll(/../g), ([digits]) => parseInt(digits, 16)), minSerial: BigInt(serial) };
 }
 
-function parseMode({ afterSequence = 0n, startAtLatest }: SubscribeOptions): Mode {
+function parseMode({ afterSequence = 0n, startAtLatest, since }: SubscribeOptions): Mode {
   // A number has already lost the low bits of a sequence number.
   checkOption(typeof afterSequence === "bigint" && afterSequence >= 0n && afterSequence <= maxSequence, "afterSequence", afterSequence, "the bigint of a message");
   checkOption(!startAtLatest || afterSequence === 0n, "afterSequence", afterSequence, "none with startAtLatest");
+  const isOnlyStart = !startAtLatest && afterSequence === 0n;
+  checkOption(since === undefined || (since instanceof Date && !Number.isNaN(since.getTime()) && isOnlyStart), "since", since, "a Date, without startAtLatest and afterSequence");
+  if (since) return { start: Start.AFTER, after: oldestCursor };
   if (startAtLatest) return { start: Start.LATEST };
   return afterSequence === 0n ? { start: Start.NEW } : { start: Start.AFTER, after: afterSequence };
 }
 
-function isText(value: unknown): boolean {
+export function isText(value: unknown): boolean {
   return typeof value === "string" && value !== "";
 }
 
-function checkOption(isValid: boolean, name: string, value: unknown, expected: string): void {
+export function checkOption(isValid: boolean, name: string, value: unknown, expected: string): void {
   if (!isValid) throw new TypeError(`${name} is ${typeof value} "${value}", expected ${expected}`);
 }

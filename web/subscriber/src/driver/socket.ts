@@ -105,7 +105,7 @@ export class Socket implements Handshake {
 
   /** Requires that a message has been read. */
   sendBytes(bytes: Bytes): void {
-    if (this.socket?.readyState === WebSocket.OPEN) this.socket.send(bytes);
+    if (this.socket && this.socket.readyState === this.socket.OPEN) this.socket.send(bytes);
   }
 
   close(): void {

@@ -7,9 +7,12 @@ const maxUnframedSockets = 32;
 
 let reservedCount = 0;
 
+/** What the entry point for Node replaces. */
+export const platform: { maxReservedSockets: number; WebSocket?: typeof WebSocket } = { maxReservedSockets };
+
 /** Reserves a subscription's permanent sockets, and returns the function that releases them once. */
 export function reserveSockets(count: number): () => void {
-  if (reservedCount + count > maxReservedSockets) {
+  if (reservedCount + count > platform.maxReservedSockets) {
     throw new RangeError(
       `the page's subscriptions use ${reservedCount} of ${maxReservedSockets} WebSockets, and this one needs ${count}: ` +
         "close one, omit liveBackup, or combine streams into one with subjects",
@@ -38,7 +41,9 @@ export function openWebSocket(url: string, protocol: string): WebSocket {
   reclaimSockets();
   const frame = unframedSockets.size >= maxUnframedSockets && typeof document !== "undefined" ? getFrame(url) : undefined;
   const realm = (frame?.element.contentWindow ?? globalThis) as typeof globalThis;
-  const socket = new realm.WebSocket(url, protocol);
+  const socket = new (platform.WebSocket ?? realm.WebSocket)(url, protocol);
+  socket.onerror = () => {}; // A close event follows. The package ws throws an error that has no listener.
+  if (platform.WebSocket) return socket;
   (frame?.sockets ?? unframedSockets).add(socket);
   return socket;
 }

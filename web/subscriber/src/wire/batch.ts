@@ -1,4 +1,6 @@
-// A batch's plaintext is, for each message: subject length (1) | payload length (2) | subject | payload.
+// A batch's plaintext is, for each message: subject length (1) | payload length (2) | subject | payload. The top bit of
+// the payload length marks a retained message, whose payload is followed by an origin size (1) and, in a repeat, the origin:
+// the original's sequence number (8) and publish time (8).
 // It is encrypted with AES-256-GCM under a key of the run, with the batch number as the nonce.
 
 import { type Bytes, concatenateBytes, createView, encodeInteger, encodeText } from "./bytes.js";
@@ -7,6 +9,8 @@ import { ciphertextOffset, type Header, isSameRun, messageOverhead } from "./hea
 import { getGeneration, type Sequence } from "./sequence.js";
 
 const maxPayloadSize = 16 << 10;
+const retainedFlag = 1 << 15;
+const originSize = 16;
 const cipherLabel = "streamjury/v2/run-key";
 const subjectDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
@@ -16,6 +20,10 @@ export interface BatchMessage {
   subject: string;
   /** The payloads of one batch share an ArrayBuffer. */
   payload: Bytes;
+  /** The message is the last value of subject. With an empty payload it removes that value. */
+  isRetained: boolean;
+  /** Set if the message repeats a last value. */
+  origin: { sequence: Sequence; publishedAtMicros: number } | undefined;
 }
 
 /** Decrypts the batches of one payload key. */
@@ -48,10 +56,14 @@ function decodeMessages(header: Header, plaintext: Bytes): BatchMessage[] {
   let offset = 0;
   for (let sequence = header.firstSequence; offset + messageOverhead <= plaintext.length; sequence++) {
     const payloadOffset = offset + messageOverhead + view.getUint8(offset);
-    const end = payloadOffset + view.getUint16(offset + 1);
-    if (end > plaintext.length || end - payloadOffset > maxPayloadSize) break;
+    const length = view.getUint16(offset + 1);
+    const [isRetained, payloadEnd] = [length >= retainedFlag, payloadOffset + (length % retainedFlag)];
+    const isRepeat = isRetained && plaintext[payloadEnd] !== 0;
+    const end = payloadEnd + (isRetained ? 1 : 0) + (isRepeat ? originSize : 0);
+    if (end > plaintext.length || payloadEnd - payloadOffset > maxPayloadSize || (isRepeat && plaintext[payloadEnd] !== originSize)) break;
     const subject = subjectDecoder.decode(plaintext.subarray(offset + messageOverhead, payloadOffset));
-    messages.push({ sequence, subject, payload: plaintext.subarray(payloadOffset, end) });
+    const origin = isRepeat ? { sequence: view.getBigUint64(end - originSize), publishedAtMicros: Number(view.getBigInt64(end - 8)) } : undefined;
+    messages.push({ sequence, subject, payload: plaintext.subarray(payloadOffset, payloadEnd), isRetained, origin });
     offset = end;
   }
   if (offset < plaintext.length || messages.length !== header.messageCount) {

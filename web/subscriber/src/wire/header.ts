@@ -13,7 +13,8 @@ const uncertaintyOffset = previousOffset + 8;
 const flagsOffset = uncertaintyOffset + 8;
 const timeOffset = flagsOffset + 1;
 const keyIdOffset = timeOffset + 8;
-export const ciphertextOffset = keyIdOffset + 8;
+const retainedOffset = keyIdOffset + 8;
+export const ciphertextOffset = retainedOffset + 8;
 
 export const messageOverhead = 3;
 const tagSize = 16;
@@ -40,7 +41,10 @@ export interface Header {
   readonly uncertainBefore: bigint;
   /** Network time in Unix microseconds. */
   readonly publishedAtMicros: number;
+  /** The payload key of the stream's last batch. */
   readonly keyId: bigint;
+  /** Unless 0, it precedes the value of every retained subject. */
+  readonly retainedAfter: Sequence;
 }
 
 /** Stands for the absence of a signed frame, and precedes every other Header. */
@@ -57,6 +61,7 @@ export const emptyHeader: Header = {
   uncertainBefore: 0n,
   publishedAtMicros: 0,
   keyId: 0n,
+  retainedAfter: 0n,
 };
 
 export function getNextSequence(header: Header): Sequence {
@@ -118,8 +123,9 @@ export function decodeFields(frame: Frame): Header {
     uncertainBefore: view.getBigUint64(uncertaintyOffset),
     publishedAtMicros: Number(view.getBigInt64(timeOffset)),
     keyId: view.getBigUint64(keyIdOffset),
+    retainedAfter: view.getBigUint64(retainedOffset),
   };
-  if (flags > (overlappingFlag | provisionalFlag) || !isConsistent(header)) {
+  if (flags > (overlappingFlag | provisionalFlag) || !isConsistent(header) || (header.retainedAfter > 0n && header.retainedAfter >= getHead(header))) {
     throw new InvalidFrameError(`inconsistent header: batch ${header.batchNumber}, first sequence ${header.firstSequence}, flags ${flags}`);
   }
   return header;

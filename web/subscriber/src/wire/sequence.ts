@@ -39,3 +39,6 @@ export function getLower(first: Sequence, second: Sequence): Sequence {
 export function getHigher(first: Sequence, second: Sequence): Sequence {
   return first > second ? first : second;
 }
+
+/** Precedes every message. A subscription after it gets all that relays retain, and a gap for the rest. */
+export const oldestCursor: Sequence = 1n;

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/issuer.proto.
  */
 export const file_streamjury_v1_issuer: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSJgChNJc3N1ZVRpY2tldHNSZXF1ZXN0EhQKDHdpcmVfdmVyc2lvbhgBIAEoDRIzCghyZXF1ZXN0cxgCIAMoCzIhLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXF1ZXN0IkQKFElzc3VlVGlja2V0c1Jlc3BvbnNlEiwKB3Jlc3VsdHMYASADKAsyGy5zdHJlYW1qdXJ5LnYxLlRpY2tldFJlc3VsdCJyCgxUaWNrZXRSZXN1bHQSIwoFZ3JhbnQYASABKAsyFC5zdHJlYW1qdXJ5LnYxLkdyYW50EhIKCmVycm9yX2NvZGUYAiABKA0SFQoNZXJyb3JfbWVzc2FnZRgDIAEoCRISCgppc19yZXZva2VkGAQgASgIIrwCChJJc3N1ZVRpY2tldFJlcXVlc3QSEwoLc3RyZWFtX25hbWUYASABKAkSFgoOc3Vic2NyaWJlcl9rZXkYAiABKAwSDQoFdG9rZW4YAyABKAkSLgoPcHJldmlvdXNfdGlja2V0GAYgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEQoJd2Vic29ja2V0GAcgASgIEhcKD2tub3duX3N0cmVhbV9pZBgIIAEoDRIbChNrbm93bl9yb3V0ZV92ZXJzaW9uGAkgASgEEhkKEXJlbGVhc2Vfc2lnbmF0dXJlGAogASgMEjIKDnByZXZpb3VzX3JvdXRlGAsgASgLMhouc3RyZWFtanVyeS52MS5TdHJlYW1Sb3V0ZRIWCg5taXNzaW5nX2tleV9pZBhaIAEoBkoECAQQBUoECAUQBiKXBAoFR3JhbnQSEgoKbmV0d29ya19pZBgBIAEoDBIQCghlcG9jaF9tcxgCIAEoAxIlCgZ0aWNrZXQYAyABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIpCgVyb3V0ZRgEIAEoCzIaLnN0cmVhbWp1cnkudjEuU3RyZWFtUm91dGUSKgoLbG9uZ190aWNrZXQYBiABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIPCgd0aW1lX21zGAcgASgDEhMKC3JlbmV3X2F0X21zGAggASgDEi8KDHBheWxvYWRfa2V5cxgJIAMoCzIZLnN0cmVhbWp1cnkudjEuUGF5bG9hZEtleRIWCg5sYXVuY2hfdGltZV9tcxgKIAEoAxIwCgxyZXBvcnRfcmlnaHQYCyABKAsyGi5zdHJlYW1qdXJ5LnYxLlJlcG9ydFJpZ2h0Eh4KFm1pbl9yZWNlaXB0X21pbGxpb250aHMYDCABKA0SFgoOa2V5c19zaWduYXR1cmUYDSABKAwSLgoPbGltaXRlZF90aWNrZXRzGA4gAygLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSFgoObGVkZ2VyX3RpbWVfbXMYDyABKAMSDQoFc3RhbGUYECABKAgSHgoWa2VlcHNfcHJldmlvdXNfdGlja2V0cxgRIAEoCBIUCgxyZW5ld2FsX3Bhc3MYUCABKAlKBAgFEAYiJQoKUGF5bG9hZEtleRIKCgJpZBgBIAEoBhILCgNrZXkYAiABKAwiUAoUUmVsZWFzZVRpY2tldFJlcXVlc3QSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEQoJc2lnbmF0dXJlGAIgASgMIhcKFVJlbGVhc2VUaWNrZXRSZXNwb25zZSJdChRTdWJtaXRSZWNlaXB0UmVxdWVzdBIyCgdyZWNlaXB0GAEgASgLMiEuc3RyZWFtanVyeS52MS5XaXRoaG9sZGluZ1JlY2VpcHQSEQoJaG9wX2NvdW50GAIgASgNIhcKFVN1Ym1pdFJlY2VpcHRSZXNwb25zZTKgAgoNSXNzdWVyU2VydmljZRJXCgxJc3N1ZVRpY2tldHMSIi5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0c1JlcXVlc3QaIy5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0c1Jlc3BvbnNlEloKDVJlbGVhc2VUaWNrZXQSIy5zdHJlYW1qdXJ5LnYxLlJlbGVhc2VUaWNrZXRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVzcG9uc2USWgoNU3VibWl0UmVjZWlwdBIjLnN0cmVhbWp1cnkudjEuU3VibWl0UmVjZWlwdFJlcXVlc3QaJC5zdHJlYW1qdXJ5LnYxLlN1Ym1pdFJlY2VpcHRSZXNwb25zZUIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSJgChNJc3N1ZVRpY2tldHNSZXF1ZXN0EhQKDHdpcmVfdmVyc2lvbhgBIAEoDRIzCghyZXF1ZXN0cxgCIAMoCzIhLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXF1ZXN0IkQKFElzc3VlVGlja2V0c1Jlc3BvbnNlEiwKB3Jlc3VsdHMYASADKAsyGy5zdHJlYW1qdXJ5LnYxLlRpY2tldFJlc3VsdCJyCgxUaWNrZXRSZXN1bHQSIwoFZ3JhbnQYASABKAsyFC5zdHJlYW1qdXJ5LnYxLkdyYW50EhIKCmVycm9yX2NvZGUYAiABKA0SFQoNZXJyb3JfbWVzc2FnZRgDIAEoCRISCgppc19yZXZva2VkGAQgASgIIrwCChJJc3N1ZVRpY2tldFJlcXVlc3QSEwoLc3RyZWFtX25hbWUYASABKAkSFgoOc3Vic2NyaWJlcl9rZXkYAiABKAwSDQoFdG9rZW4YAyABKAkSLgoPcHJldmlvdXNfdGlja2V0GAYgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEQoJd2Vic29ja2V0GAcgASgIEhcKD2tub3duX3N0cmVhbV9pZBgIIAEoDRIbChNrbm93bl9yb3V0ZV92ZXJzaW9uGAkgASgEEhkKEXJlbGVhc2Vfc2lnbmF0dXJlGAogASgMEjIKDnByZXZpb3VzX3JvdXRlGAsgASgLMhouc3RyZWFtanVyeS52MS5TdHJlYW1Sb3V0ZRIWCg5taXNzaW5nX2tleV9pZBhaIAEoBkoECAQQBUoECAUQBiKXBAoFR3JhbnQSEgoKbmV0d29ya19pZBgBIAEoDBIQCghlcG9jaF9tcxgCIAEoAxIlCgZ0aWNrZXQYAyABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIpCgVyb3V0ZRgEIAEoCzIaLnN0cmVhbWp1cnkudjEuU3RyZWFtUm91dGUSKgoLbG9uZ190aWNrZXQYBiABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIPCgd0aW1lX21zGAcgASgDEhMKC3JlbmV3X2F0X21zGAggASgDEi8KDHBheWxvYWRfa2V5cxgJIAMoCzIZLnN0cmVhbWp1cnkudjEuUGF5bG9hZEtleRIWCg5sYXVuY2hfdGltZV9tcxgKIAEoAxIwCgxyZXBvcnRfcmlnaHQYCyABKAsyGi5zdHJlYW1qdXJ5LnYxLlJlcG9ydFJpZ2h0Eh4KFm1pbl9yZWNlaXB0X21pbGxpb250aHMYDCABKA0SFgoOa2V5c19zaWduYXR1cmUYDSABKAwSLgoPbGltaXRlZF90aWNrZXRzGA4gAygLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSFgoObGVkZ2VyX3RpbWVfbXMYDyABKAMSDQoFc3RhbGUYECABKAgSHgoWa2VlcHNfcHJldmlvdXNfdGlja2V0cxgRIAEoCBIUCgxyZW5ld2FsX3Bhc3MYUCABKAlKBAgFEAYiJQoKUGF5bG9hZEtleRIKCgJpZBgBIAEoBhILCgNrZXkYAiABKAwiUQoaTGlzdEFkbWl0dGVkU3RyZWFtc1JlcXVlc3QSDQoFdG9rZW4YASABKAkSDgoGcHJlZml4GAIgASgJEhQKDGtub3duX2RpZ2VzdBgDIAEoBiJTChtMaXN0QWRtaXR0ZWRTdHJlYW1zUmVzcG9uc2USDQoFbmFtZXMYASADKAkSDgoGZGlnZXN0GAIgASgGEhUKDXBvbGxfYWZ0ZXJfbXMYAyABKAMiUAoUUmVsZWFzZVRpY2tldFJlcXVlc3QSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEQoJc2lnbmF0dXJlGAIgASgMIhcKFVJlbGVhc2VUaWNrZXRSZXNwb25zZSJdChRTdWJtaXRSZWNlaXB0UmVxdWVzdBIyCgdyZWNlaXB0GAEgASgLMiEuc3RyZWFtanVyeS52MS5XaXRoaG9sZGluZ1JlY2VpcHQSEQoJaG9wX2NvdW50GAIgASgNIhcKFVN1Ym1pdFJlY2VpcHRSZXNwb25zZTKOAwoNSXNzdWVyU2VydmljZRJXCgxJc3N1ZVRpY2tldHMSIi5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0c1JlcXVlc3QaIy5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0c1Jlc3BvbnNlEloKDVJlbGVhc2VUaWNrZXQSIy5zdHJlYW1qdXJ5LnYxLlJlbGVhc2VUaWNrZXRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVzcG9uc2USWgoNU3VibWl0UmVjZWlwdBIjLnN0cmVhbWp1cnkudjEuU3VibWl0UmVjZWlwdFJlcXVlc3QaJC5zdHJlYW1qdXJ5LnYxLlN1Ym1pdFJlY2VpcHRSZXNwb25zZRJsChNMaXN0QWRtaXR0ZWRTdHJlYW1zEikuc3RyZWFtanVyeS52MS5MaXN0QWRtaXR0ZWRTdHJlYW1zUmVxdWVzdBoqLnN0cmVhbWp1cnkudjEuTGlzdEFkbWl0dGVkU3RyZWFtc1Jlc3BvbnNlQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
 
 /**
  * @generated from message streamjury.v1.IssueTicketsRequest
@@ -166,8 +166,9 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
   previousRoute?: StreamRoute | undefined;
 
   /**
-   * The payload key of a batch that the subscriber cannot decrypt, such as the last one of a stream that has been quiet. The
-   * grant then also has the keys of that hour and of the retention time after it.
+   * The payload key of a batch that the subscriber cannot decrypt, such as the last one of a stream that has been quiet. If its
+   * hour precedes those of a grant, the issuer asks the relays for the stream's last frame. Once a majority has answered, a grant has
+   * the keys of the last values.
    *
    * @generated from field: fixed64 missing_key_id = 90;
    */
@@ -338,6 +339,68 @@ export const PayloadKeySchema: GenMessage<PayloadKey> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_issuer, 5);
 
 /**
+ * @generated from message streamjury.v1.ListAdmittedStreamsRequest
+ */
+export type ListAdmittedStreamsRequest = Message<"streamjury.v1.ListAdmittedStreamsRequest"> & {
+  /**
+   * @generated from field: string token = 1;
+   */
+  token: string;
+
+  /**
+   * Selects the names that begin with it. More than 16,384 give `out_of_range`.
+   *
+   * @generated from field: string prefix = 2;
+   */
+  prefix: string;
+
+  /**
+   * The digest of the previous response. If it still applies, the response has no names.
+   *
+   * @generated from field: fixed64 known_digest = 3;
+   */
+  knownDigest: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.ListAdmittedStreamsRequest.
+ * Use `create(ListAdmittedStreamsRequestSchema)` to create a new message.
+ */
+export const ListAdmittedStreamsRequestSchema: GenMessage<ListAdmittedStreamsRequest> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 6);
+
+/**
+ * @generated from message streamjury.v1.ListAdmittedStreamsResponse
+ */
+export type ListAdmittedStreamsResponse = Message<"streamjury.v1.ListAdmittedStreamsResponse"> & {
+  /**
+   * @generated from field: repeated string names = 1;
+   */
+  names: string[];
+
+  /**
+   * Never 0.
+   *
+   * @generated from field: fixed64 digest = 2;
+   */
+  digest: bigint;
+
+  /**
+   * When to ask again. It grows with the number of watchlists, up to half of the relays' retention time.
+   *
+   * @generated from field: int64 poll_after_ms = 3;
+   */
+  pollAfterMs: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.ListAdmittedStreamsResponse.
+ * Use `create(ListAdmittedStreamsResponseSchema)` to create a new message.
+ */
+export const ListAdmittedStreamsResponseSchema: GenMessage<ListAdmittedStreamsResponse> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 7);
+
+/**
  * @generated from message streamjury.v1.ReleaseTicketRequest
  */
 export type ReleaseTicketRequest = Message<"streamjury.v1.ReleaseTicketRequest"> & {
@@ -359,7 +422,7 @@ export type ReleaseTicketRequest = Message<"streamjury.v1.ReleaseTicketRequest">
  * Use `create(ReleaseTicketRequestSchema)` to create a new message.
  */
 export const ReleaseTicketRequestSchema: GenMessage<ReleaseTicketRequest> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 6);
+  messageDesc(file_streamjury_v1_issuer, 8);
 
 /**
  * @generated from message streamjury.v1.ReleaseTicketResponse
@@ -372,7 +435,7 @@ export type ReleaseTicketResponse = Message<"streamjury.v1.ReleaseTicketResponse
  * Use `create(ReleaseTicketResponseSchema)` to create a new message.
  */
 export const ReleaseTicketResponseSchema: GenMessage<ReleaseTicketResponse> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 7);
+  messageDesc(file_streamjury_v1_issuer, 9);
 
 /**
  * @generated from message streamjury.v1.SubmitReceiptRequest
@@ -396,7 +459,7 @@ export type SubmitReceiptRequest = Message<"streamjury.v1.SubmitReceiptRequest">
  * Use `create(SubmitReceiptRequestSchema)` to create a new message.
  */
 export const SubmitReceiptRequestSchema: GenMessage<SubmitReceiptRequest> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 8);
+  messageDesc(file_streamjury_v1_issuer, 10);
 
 /**
  * @generated from message streamjury.v1.SubmitReceiptResponse
@@ -409,7 +472,7 @@ export type SubmitReceiptResponse = Message<"streamjury.v1.SubmitReceiptResponse
  * Use `create(SubmitReceiptResponseSchema)` to create a new message.
  */
 export const SubmitReceiptResponseSchema: GenMessage<SubmitReceiptResponse> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 9);
+  messageDesc(file_streamjury_v1_issuer, 11);
 
 /**
  * IssuerService is a sponsor's ticket issuer. Its TLS key is the sponsor's service key, and its certificate carries the
@@ -448,6 +511,16 @@ export const IssuerService: GenService<{
     methodKind: "unary";
     input: typeof SubmitReceiptRequestSchema;
     output: typeof SubmitReceiptResponseSchema;
+  },
+  /**
+   * ListAdmittedStreams names the open streams that a token admits, for a watchlist with a wildcard.
+   *
+   * @generated from rpc streamjury.v1.IssuerService.ListAdmittedStreams
+   */
+  listAdmittedStreams: {
+    methodKind: "unary";
+    input: typeof ListAdmittedStreamsRequestSchema;
+    output: typeof ListAdmittedStreamsResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_streamjury_v1_issuer, 0);
