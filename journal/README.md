@@ -27,6 +27,8 @@ is the design on paper that preceded the code.
 | | [loss-attribution](loss-attribution.md) | Which losses a subscriber charges to its primary |
 | | [publisher-backpressure](publisher-backpressure.md) | Batches, confirmation by a majority, and bounded buffers |
 | | [gateway](gateway.md) | NATS, MQTT and HTTP in front of the client libraries, with failures confined to a stream |
+| | [watchlists](watchlists.md) | Issuers list a token's streams; one watchlist serves the commands and the gateway; cursors and `--since` |
+| | [last values](last-values.md) | A suffix of the stream holds them, and every signed frame says where it starts |
 | | [payload-keys](payload-keys.md) | A secret from the publisher key and the service key |
 | | [tickets-version-2](tickets-version-2.md) | Tickets that show nothing about their holder; limits, keys and withholding |
 | | [limited-tickets](limited-tickets.md) | A batch limit in every first ticket bounds what an audit ticket costs |

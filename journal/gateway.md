@@ -18,8 +18,7 @@ payload and no confirmation, and one bad line ended the feed.
 3. **A durable source** is a JetStream consumer. Each session resets it to its acknowledgement floor, and ends at any discontinuity, so
    redeliveries never follow newer messages.
 4. **Bad messages** (subject, size, unknown stream) get an error: the HTTP status, the NATS reply, and an event on `streamjury.errors`. The feed continues.
-5. **A watch** follows the streams that one function lists, every 5 s, and resumes each after its cursor. Without a cursor, a stream starts live
-   in a new watch, and otherwise with all that relays retain. The library reports every gap.
+5. **A watch** is a [`subscriber.Watchlist`](watchlists.md). The first gateway had its own, which listed streams on the ledger.
 6. **NATS output** is one watch. Its cursors are saved each second, once the server has received the messages, or JetStream has stored them if replay
    is on. A broken connection restarts it from them. Each message names its predecessor, so a client that was disconnected can tell.
 7. **Each GET is its own watch,** and its cursor is the stream's sequence number, so it survives the gateway. A client that does not empty its queue in 10 s is disconnected.
@@ -67,7 +66,6 @@ Next: measure on a quiet host; check signatures in batches in the subscriber, si
 
 ## Known costs
 
-- A wildcard in the watchlist needs the ledger, until issuers can list streams. `Watchlist.listStreamNames` is the one function to replace.
 - Replay is pipelined, and at first relied on JetStream's message IDs to drop repeats. When JetStream refused one message and stored the next, the repeated one
   was stored out of order, and repeats after 2 minutes were stored twice. Now each message names its predecessor in the JetStream stream, and a session skips what
   is stored, for two lookups for each stream. A chain of expected sequence numbers would not do: a late message of the previous session shifts it by one. The cost

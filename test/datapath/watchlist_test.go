@@ -136,7 +136,7 @@ func TestWildcardFollowsExactlyTheAdmittedStreams(t *testing.T) {
 	require.NoError(t, err)
 	request.StartAtLatest = true // Unlike a live start, it cannot depend on whether the primary has the earlier message yet.
 	watchlist := n.watch(request)
-	require.Equal(t, []string{"scores/a1 earlier"}, n.readEvents(watchlist, 1))
+	require.Equal(t, []string{"scores/a1 earlier", "scores/a1 live"}, n.readEvents(watchlist, 2))
 
 	n.publishMessages(1, 8)
 	n.publishScore("scores/b1", "not admitted")

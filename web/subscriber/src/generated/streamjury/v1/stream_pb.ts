@@ -497,7 +497,7 @@ export enum Start {
   AFTER = 1,
 
   /**
-   * At the latest retained batch, or above the head if there is none.
+   * At the last values: above the latest frame's "retained after" or, if that is 0, at the latest retained batch. Without any, above the head.
    *
    * @generated from enum value: START_LATEST = 2;
    */

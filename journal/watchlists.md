@@ -1,0 +1,37 @@
+# Watchlists, cursors and a start by time
+
+## Problem
+
+A watchlist of 100 streams took 100 processes and 796 MiB from Python. Tokens admitted `scores/*`, but no customer could learn of a new match. The first gateway
+listed streams on the ledger, which subscribers otherwise never contact, and had the only code that followed many.
+
+## Listing
+
+| Option | Verdict |
+|---|---|
+| The ledger | A customer would need the genesis and a route to the members, and would see names that its token does not admit. |
+| A long poll or a stream from the issuer | An issuer has 16,000 connections, and a sponsor up to millions of subscribers. |
+| Polls for IDs above the last one | A restored ledger reuses IDs, and a new token admits older streams. |
+| **Polls with a digest, at a time that the issuer assigns** (chosen) | 200 a second for each issuer, whatever the number of watchlists, until the delay reaches half of the retention time. A late discovery loses nothing, because a new stream starts at its oldest message. |
+
+A listing only adds streams, and a stream leaves by its own closure, so a lagging issuer removes none. The review found that one caller could take
+every listing time, so each account, or each host of a public sponsor, holds one. It also found that a name which is closed and reused between two listings leaves the digest equal; a closure now resets it.
+
+## One reader for all streams
+
+The gateway's watch had a goroutine for each stream, and a channel operation for each message. A watchlist has neither: a subscription marks itself ready, and
+`Next` decrypts its batches on the caller's goroutine, 256 events at a turn. The subscriptions of a client share one buffer, by the publisher's rule that each may hold as much as remains free.
+
+## `--since`
+
+| Option | Verdict |
+|---|---|
+| Relays search by time | One could start late, and only the batch before would prove it. |
+| Derive a sequence number from the time | A generation is the time at which a run started, which may be months ago. |
+| **Read the history, and skip by the signed time** (chosen) | It costs one replay of what a relay retains. A skipped batch proves that the evicted ones are earlier, so relays keep one segment past the retention time. |
+
+The first version lost messages silently: it dropped the gap of a replaced publisher that could still confirm messages after that time. The review found it, and
+`TestSinceDropsOnlyAGapThatALaterBatchProvesToBeEarlier` pins it.
+
+A stream has no cursor until it has reached `--since`, and the cursor file keeps the first run's time. With a cursor, an early exit printed earlier messages next time; with the
+second run's `--since 5m`, it would skip some.
