@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -194,4 +195,46 @@ func BenchmarkWatchlist(b *testing.B) {
 	b.ReportMetric(float64(messageCount)/elapsed, "messages/s")
 	b.ReportMetric((g.getMetric("process_cpu_seconds_total")-startCPU)/elapsed, "gateway-cores")
 	b.ReportMetric(g.getMetric("process_resident_memory_bytes")/(1<<20), "gateway-MiB")
+}
+
+// BenchmarkSlowHTTPClients reports a gateway's peak memory while GETs of a wildcard read nothing, and a NATS client reads everything.
+func BenchmarkSlowHTTPClients(b *testing.B) {
+	const slowStreamCount, clientCount, messageCount, messageSize = 64, 128, 64, 16_000
+	names := make([]string, slowStreamCount)
+	for index := range names {
+		names[index] = fmt.Sprint("eq/", index)
+	}
+	setCoreCount(b)
+	n := startNetwork(b, names...)
+	publish := openPublisher(b, n, names)
+	g := n.startGateway("gateway", "--subscribe", n.getURL(names[0], "eq/*"))
+	g.waitForSubscriptions(b, len(names))
+	var receivedCount atomic.Int64
+	_, err := connectNATS(b, g.natsAddress).Subscribe("streamjury.out.eq.*._", func(*nats.Msg) { receivedCount.Add(1) })
+	require.NoError(b, err)
+	for range clientCount {
+		body, err := requestEvents(b.Context(), g.httpURL+"eq/*", "")
+		require.NoError(b, err)
+		b.Cleanup(func() { _ = body.Close() })
+		subscribedCount := 0
+		for event := range parseEvents(body) {
+			if subscribedCount++; event.kind != "subscribed" || subscribedCount == len(names) {
+				break
+			}
+		}
+	}
+	b.ReportMetric(g.getMetric("process_resident_memory_bytes")/(1<<20), "idle-MiB")
+	for range messageCount {
+		for stream := range names {
+			require.NoError(b, publish(stream, make([]byte, messageSize)))
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	peakBytes := 0.0
+	waitUntil(b, "the slow clients are disconnected, and the other has every message", func() bool {
+		peakBytes = max(peakBytes, g.getMetric("process_resident_memory_bytes"))
+		return g.getMetric("streamjury_gateway_slow_http_clients_total") >= clientCount/2 && receivedCount.Load() == slowStreamCount*messageCount
+	})
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(peakBytes/(1<<20), "peak-MiB")
 }
