@@ -1,6 +1,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -25,9 +26,27 @@ var (
 	ErrClosed = errors.New("subscription closed")
 )
 
-// isRefusal reports an error that the same request would get again.
-func isRefusal(err error) bool {
-	return errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrUntrusted) || errors.Is(err, ErrTooManyStreams)
+// findRefusal returns the error in err that the same request would get again, or nil.
+func findRefusal(err error) error {
+	for _, refusal := range []error{ErrDenied, ErrUnknownStream, ErrUntrusted, ErrTooManyStreams} {
+		if errors.Is(err, refusal) {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// failureSeries counts consecutive failures.
+type failureSeries struct {
+	count   int
+	refusal error
+}
+
+// addFailure reports whether err is news: the first failure, or another kind of refusal.
+func (s *failureSeries) addFailure(err error) (isNew bool) {
+	isNew = s.count == 0 || findRefusal(err) != nil && !errors.Is(err, s.refusal)
+	s.count, s.refusal = s.count+1, cmp.Or(findRefusal(err), s.refusal)
+	return isNew
 }
 
 // GapError reports messages that no reachable relay retains, or that no key from the issuer decrypts. The subscription

@@ -45,8 +45,7 @@ type follower struct {
 	// The goroutine in Next owns the rest, and lends cursor to an attempt.
 	cursor       Sequence
 	isSubscribed bool
-	failureCount int
-	lastError    string
+	failures     failureSeries
 }
 
 func (f *follower) markReady() {
@@ -96,7 +95,7 @@ func (f *follower) pollEvent() (event Event, exists bool) {
 		}
 		event.Err = *failure
 	} else if !f.isSubscribed {
-		f.isSubscribed, f.failureCount, f.lastError, f.cursor = true, 0, "", subscription.GetCursor()
+		f.isSubscribed, f.failures, f.cursor = true, failureSeries{}, subscription.GetCursor()
 		event.Kind, event.Cursor = EventSubscribed, f.cursor
 		return event, true
 	} else {
@@ -129,7 +128,7 @@ func (f *follower) handleFailure(err error) (isNew bool) {
 	if f.listing != nil && f.listing.errors == f { // The listing retries, and reports each failure once.
 		return true
 	}
-	isNew, f.lastError = f.failureCount == 0 || isRefusal(err) && err.Error() != f.lastError, err.Error()
+	isNew = f.failures.addFailure(err)
 	if f.listing != nil && errors.Is(err, ErrUnknownStream) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -139,12 +138,11 @@ func (f *follower) handleFailure(err error) (isNew bool) {
 		f.listing.isOutdated.Store(true) // A new stream may have the name.
 		return isNew
 	}
-	time.AfterFunc(retry.GetDelay(f.failureCount, minRetryDelay, maxRetryDelay), func() {
+	time.AfterFunc(retry.GetDelay(f.failures.count-1, minRetryDelay, maxRetryDelay), func() {
 		if w.reserveAttempt() {
 			w.startTask(func() { _ = f.subscribe(cursor) })
 		}
 	})
-	f.failureCount++
 	return isNew
 }
 

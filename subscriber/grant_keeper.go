@@ -51,7 +51,7 @@ func (s *Subscription) requestFirstGrant(ctx context.Context) (*apiv1.Grant, err
 	var lastErr error
 	for attempt := 0; ; attempt++ {
 		message, err := s.requestGrant(ctx)
-		if err == nil || isRefusal(err) {
+		if err == nil || findRefusal(err) != nil {
 			return message, err
 		}
 		if lastErr == nil || ctx.Err() == nil {

@@ -90,7 +90,7 @@ func (w *Watchlist) subscribeAll(followers []*follower) error {
 }
 
 func (l *listing) run(firstResult chan<- error) {
-	w, isFirst, lastError := l.watchlist, true, ""
+	w, isFirst, failures := l.watchlist, true, failureSeries{}
 	reportFirst := sync.OnceFunc(func() { close(firstResult) })
 	defer reportFirst()
 	for w.lifetime.Err() == nil {
@@ -99,12 +99,11 @@ func (l *listing) run(firstResult chan<- error) {
 		if err == nil {
 			delay = max(time.Duration(response.GetPollAfterMs())*time.Millisecond, issuerclient.MinListingDelay)
 			_ = w.subscribeAll(w.addFollowers(l.source, l, isFirst, response.GetNames()...))
-			l.digest, isFirst, lastError = response.GetDigest(), false, ""
-		} else if err = fmt.Errorf("list the streams of %q: %w", l.source.StreamName, err); lastError == "" || isRefusal(err) && err.Error() != lastError {
-			if isFirst && lastError == "" {
+			l.digest, isFirst, failures = response.GetDigest(), false, failureSeries{}
+		} else if err = fmt.Errorf("list the streams of %q: %w", l.source.StreamName, err); failures.addFailure(err) {
+			if isFirst && failures.count == 1 {
 				firstResult <- err
 			}
-			lastError = err.Error()
 			l.errors.failure.Store(&err)
 			l.errors.markReady()
 		}
@@ -128,7 +127,7 @@ func (l *listing) requestNames() (response *apiv1.ListAdmittedStreamsResponse, e
 		if request.Token, err = w.request.getToken(ctx); err == nil {
 			response, err = w.client.issuers.ListStreams(ctx, trust, append(source.listFallbackAddresses(), source.IssuerAddress), request)
 		}
-		if err == nil || isRefusal(err) || retry.Sleep(ctx, retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval)) != nil {
+		if err == nil || findRefusal(err) != nil || retry.Sleep(ctx, retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval)) != nil {
 			return response, err
 		}
 	}

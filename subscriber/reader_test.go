@@ -1,6 +1,8 @@
 package subscriber
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,4 +21,13 @@ func TestSinceDropsOnlyAGapThatALaterBatchProvesToBeEarlier(t *testing.T) {
 		require.Equal(t, name == "earlier", r.openBatch(delivery{endsBacklog: true}) == nil, name)
 		require.Error(t, r.acceptGap(gap), "a gap in the live feed waits for nothing")
 	}
+}
+
+func TestRetriesRepeatNoErrorEvent(t *testing.T) {
+	var failures failureSeries
+	var reported []bool
+	for _, err := range []error{fmt.Errorf("%w: closed", ErrUnknownStream), fmt.Errorf("%w: absent", ErrUnknownStream), context.DeadlineExceeded, ErrUnknownStream, ErrDenied} {
+		reported = append(reported, failures.addFailure(err))
+	}
+	require.Equal(t, []bool{true, false, false, false, true}, reported)
 }

@@ -1,4 +1,5 @@
 import { AccessError, type SubscribeOptions, type WatchEvent, type WatchOptions } from "./api.js";
+import { getTime } from "./driver/clock.js";
 import { Condition } from "./driver/condition.js";
 import { Driver } from "./driver/driver.js";
 import { convertToError } from "./driver/errors.js";
@@ -17,7 +18,8 @@ const maxPendingSubscriptions = 64;
 const maxClosedCursors = 1 << 14;
 
 const isWildcard = (pattern: string) => pattern.endsWith("*");
-const isRefusal = (error: Error) => error instanceof AccessError || error instanceof RangeError;
+/** Names an error that the same request would get again, and is otherwise empty. */
+const getRefusal = (error: Error) => (error instanceof AccessError ? error.reason : error instanceof RangeError ? error.name : "");
 
 /** One stream of a watchlist. It outlasts its subscriptions. */
 interface Follower {
@@ -146,19 +148,19 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
 
   /** Only a stream's closure removes it, so a lagging issuer does no harm. */
   private async followListing(lister: StreamLister, resolveFirst: () => void, rejectFirst: (error: Error) => void): Promise<void> {
-    let [isFirst, failureCount, failingSince, lastError] = [true, 0, performance.now(), ""];
+    let [isFirst, failureCount, failingSince, lastError] = [true, 0, getTime(), ""];
     while (!this.isClosed) {
       try {
         const { names, delayMs } = await lister.listNames(this.lifetime.signal);
         await this.addFollowers(names, lister, isFirst);
         resolveFirst();
         await this.sleep(delayMs);
-        [isFirst, failureCount, failingSince, lastError] = [false, 0, performance.now(), ""];
+        [isFirst, failureCount, failingSince, lastError] = [false, 0, getTime(), ""];
       } catch (thrown) {
         const error = convertToError(thrown);
-        if (isRefusal(error) ? error.message !== lastError : !lastError && (performance.now() - failingSince) * 1000 >= this.settings.openTimeout) {
+        if (getRefusal(error) ? getRefusal(error) !== lastError : !lastError && getTime() - failingSince >= this.settings.openTimeout) {
           if (isFirst) return rejectFirst(error);
-          lastError = error.message;
+          lastError = getRefusal(error) || "timeout";
           await this.offerEvent({ kind: "error", streamName: lister.pattern, error });
         }
         await this.sleepAfterFailure(failureCount++);
@@ -216,9 +218,9 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
         const error = convertToError(thrown);
         follower.cursor = getHigher(follower.cursor, follower.driver?.idleCursor ?? 0n);
         const isForgotten = lister !== undefined && error instanceof AccessError && error.reason === "unknown-stream";
-        if (failureCount === 0 || (isRefusal(error) && error.message !== lastError)) await this.offerEvent({ kind: "error", streamName, error });
+        if (failureCount === 0 || (getRefusal(error) || lastError) !== lastError) await this.offerEvent({ kind: "error", streamName, error });
         if (isForgotten) return this.forgetStream(follower, lister);
-        lastError = error.message;
+        lastError = getRefusal(error) || lastError;
         await this.sleepAfterFailure(failureCount++);
         if (this.isClosed) return;
       }
