@@ -26,9 +26,11 @@ The gateway's watch had a goroutine for each stream, and a channel operation for
 
 | Option | Verdict |
 |---|---|
-| Relays search by time | One could start late, and only the batch before would prove it. |
 | Derive a sequence number from the time | A generation is the time at which a run started, which may be months ago. |
-| **Read the history, and skip by the signed time** (chosen) | It costs one replay of what a relay retains. A skipped batch proves that the evicted ones are earlier, so relays keep one segment past the retention time. |
+| Read the whole history, and skip by the signed time | Built first, in 667b5ee1. After 1.2 million messages it took 8.0 s to print the last one: relays keep recent batches in all free memory, not 8 MiB as was assumed. |
+| **The relay starts shortly before the time, and its first batch proves that** (chosen) | SINCE_TIME for the same. A relay that starts late proves nothing, and the subscription falls back to the whole history. |
+
+A skipped batch also proves that the evicted ones are earlier, so relays keep one segment past the retention time.
 
 The first version lost messages silently: it dropped the gap of a replaced publisher that could still confirm messages after that time. The review found it, and
 `TestSinceDropsOnlyAGapThatALaterBatchProvesToBeEarlier` pins it.

@@ -115,8 +115,10 @@ func (r Request) getMode() (subscribercore.Mode, error) {
 		return subscribercore.Mode{}, fmt.Errorf("StartAtLatest is %t, AfterSequence %d and Since %v, expected at most one to be set", r.StartAtLatest, r.AfterSequence, r.Since)
 	case r.StartAtLatest:
 		return subscribercore.Mode{Start: subscribercore.StartLatest}, nil
-	case r.AfterSequence != 0 || hasSince:
-		return subscribercore.Mode{Start: subscribercore.StartAfter, After: max(r.AfterSequence, Oldest)}, nil
+	case hasSince:
+		return subscribercore.Mode{Start: subscribercore.StartAfter, After: Oldest, SinceMicros: r.Since.UnixMicro()}, nil
+	case r.AfterSequence != 0:
+		return subscribercore.Mode{Start: subscribercore.StartAfter, After: r.AfterSequence}, nil
 	}
 	return subscribercore.Mode{Start: subscribercore.StartNew}, nil
 }

@@ -1,11 +1,13 @@
 package subscriber
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"strconv"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -25,13 +27,15 @@ const (
 type CursorFile struct {
 	path string
 	lock *flock.Flock
-	// content has nil cursors while there is no file.
-	content cursorFileContent
+	// cursors is nil while there is no file.
+	cursors Cursors
+	since   time.Time
 }
 
 type cursorFileContent struct {
-	FormatVersion int     `json:"format_version"`
-	Cursors       Cursors `json:"cursors"`
+	FormatVersion int `json:"format_version"`
+	// Cursors are strings, because tools that read them as numbers round them.
+	Cursors map[string]string `json:"cursors"`
 	// Since is that of the first request, for the streams that have not reached it.
 	Since time.Time `json:"since,omitzero"`
 }
@@ -44,48 +48,60 @@ func OpenCursorFile(path string) (*CursorFile, error) {
 	} else if !isLocked {
 		return nil, fmt.Errorf("another process uses cursor file %s", path)
 	}
-	content := &file.content
-	encoded, err := inputfile.Read(path, maxCursorFileSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return file, nil
-	} else if err == nil {
-		err = json.Unmarshal(encoded, content)
-	}
-	if err == nil && (content.FormatVersion != cursorFormatVersion || content.Cursors == nil) {
-		err = fmt.Errorf("format_version is %d, expected %d and an object of cursors", content.FormatVersion, cursorFormatVersion)
-	}
-	if err != nil {
+	if err := file.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		file.Close()
 		return nil, fmt.Errorf("cursor file %s: %w", path, err)
 	}
 	return file, nil
 }
 
+func (f *CursorFile) load() error {
+	var content cursorFileContent
+	encoded, err := inputfile.Read(f.path, maxCursorFileSize)
+	if err = cmp.Or(err, json.Unmarshal(encoded, &content)); err != nil {
+		return err
+	} else if content.FormatVersion != cursorFormatVersion || content.Cursors == nil {
+		return fmt.Errorf("format_version is %d, expected %d and an object of cursors", content.FormatVersion, cursorFormatVersion)
+	}
+	f.cursors, f.since = Cursors{}, content.Since
+	for name, digits := range content.Cursors {
+		cursor, err := strconv.ParseUint(digits, 10, 63)
+		if err != nil {
+			return fmt.Errorf("stream %q: %w", name, err)
+		}
+		f.cursors[name] = Sequence(cursor)
+	}
+	return nil
+}
+
 // Resume makes request continue from the file. If there is none, it creates one and leaves request as it is, so that only the
 // first watchlist can start with new messages.
 func (f *CursorFile) Resume(request *WatchRequest) error {
-	if f.content.Cursors == nil {
-		f.content = cursorFileContent{FormatVersion: cursorFormatVersion, Since: request.Since}
+	if f.cursors == nil {
+		f.since = request.Since
 		return f.Save(nil)
 	}
-	request.Cursors, request.Since, request.AfterSequence = maps.Clone(f.content.Cursors), f.content.Since, 0
+	request.Cursors, request.Since, request.AfterSequence = maps.Clone(f.cursors), f.since, 0
 	request.StartAtLatest = request.StartAtLatest && request.Since.IsZero()
 	return nil
 }
 
 // Save replaces the file atomically and durably, unless it has these cursors.
 func (f *CursorFile) Save(cursors Cursors) error {
-	if f.content.Cursors != nil && maps.Equal(cursors, f.content.Cursors) {
+	if f.cursors != nil && maps.Equal(cursors, f.cursors) {
 		return nil
 	}
-	next := cursorFileContent{FormatVersion: cursorFormatVersion, Cursors: Cursors{}, Since: f.content.Since}
-	maps.Copy(next.Cursors, cursors)
+	next := cursorFileContent{FormatVersion: cursorFormatVersion, Cursors: map[string]string{}, Since: f.since}
+	for name, cursor := range cursors {
+		next.Cursors[name] = strconv.FormatUint(uint64(cursor), 10)
+	}
 	encoded, err := json.Marshal(next)
 	if err == nil {
 		err = durable.WriteFile(f.path, encoded)
 	}
 	if err == nil {
-		f.content = next
+		f.cursors = Cursors{}
+		maps.Copy(f.cursors, cursors)
 	}
 	return err
 }

@@ -18,7 +18,7 @@ func resumeFromFile(t *testing.T, path string, request WatchRequest) WatchReques
 }
 
 func TestCursorFileFormat(t *testing.T) {
-	const released = `{"format_version":1,"cursors":{"quotes":1932251587340238849}}`
+	const released = `{"format_version":1,"cursors":{"quotes":"1932251587340238849"}}`
 	path, expected := filepath.Join(t.TempDir(), "cursors.json"), Cursors{"quotes": 1932251587340238849}
 	file, err := OpenCursorFile(path)
 	require.NoError(t, err)
@@ -30,7 +30,7 @@ func TestCursorFileFormat(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, released, string(saved))
 	require.Equal(t, expected, resumeFromFile(t, path, WatchRequest{}).Cursors)
-	for _, content := range []string{"", `{"format_version":2,"cursors":{}}`, `{"format_version":1}`, `{"format_version":1,"cursors":{"a":1.9e18}}`} {
+	for _, content := range []string{"", `{"format_version":2,"cursors":{}}`, `{"format_version":1}`, `{"format_version":1,"cursors":{"a":1.9e18}}`, `{"format_version":1,"cursors":{"a":null}}`} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		_, err := OpenCursorFile(path)
 		require.ErrorContains(t, err, "cursor file "+path+":")

@@ -72,7 +72,7 @@ func (r *reader) openBatch(batch delivery) (err error) {
 		r.lastValues.finish(r.isSelected)
 		return r.takeEarlyGap()
 	} else if r.skipsBatch(batch.header) {
-		if !batch.header.IsOverlapping && !batch.header.IsProvisional { // Otherwise another run may still confirm messages in the gap.
+		if batch.header.ProvesEarlierThan(r.since.UnixMicro()) {
 			r.earlyGap = nil
 		}
 		return nil

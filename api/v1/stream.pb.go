@@ -290,6 +290,8 @@ type SetMode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         Start                  `protobuf:"varint,1,opt,name=start,proto3,enum=streamjury.v1.Start" json:"start,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// With START_AFTER, unless 0: the feed may begin later, with a batch that was published shortly before this network time.
+	SinceMicros   int64 `protobuf:"varint,4,opt,name=since_micros,json=sinceMicros,proto3" json:"since_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *SetMode) GetStart() Start {
 func (x *SetMode) GetAfterSequence() uint64 {
 	if x != nil {
 		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *SetMode) GetSinceMicros() int64 {
+	if x != nil {
+		return x.SinceMicros
 	}
 	return 0
 }
@@ -1376,10 +1385,11 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12*\n" +
 	"\x04mode\x18\x03 \x01(\v2\x16.streamjury.v1.SetModeR\x04mode\x12\x1c\n" +
-	"\tredundant\x18\x05 \x01(\bR\tredundantJ\x04\b\x04\x10\x05\"b\n" +
+	"\tredundant\x18\x05 \x01(\bR\tredundantJ\x04\b\x04\x10\x05\"\x85\x01\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequenceJ\x04\b\x03\x10\x04\"\xeb\x01\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12!\n" +
+	"\fsince_micros\x18\x04 \x01(\x03R\vsinceMicrosJ\x04\b\x03\x10\x04\"\xeb\x01\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +

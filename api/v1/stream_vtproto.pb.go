@@ -72,6 +72,7 @@ func (m *SetMode) CloneVT() *SetMode {
 	r := new(SetMode)
 	r.Start = m.Start
 	r.AfterSequence = m.AfterSequence
+	r.SinceMicros = m.SinceMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -487,6 +488,9 @@ func (this *SetMode) EqualVT(that *SetMode) bool {
 		return false
 	}
 	if this.AfterSequence != that.AfterSequence {
+		return false
+	}
+	if this.SinceMicros != that.SinceMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1072,6 +1076,11 @@ func (m *SetMode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SinceMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceMicros))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
@@ -1996,6 +2005,9 @@ func (m *SetMode) SizeVT() (n int) {
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
 	}
+	if m.SinceMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2647,6 +2659,25 @@ func (m *SetMode) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceMicros", wireType)
+			}
+			m.SinceMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -96,10 +96,15 @@ func (c *subscribeCommand) newRequest(s *session) (request subscriber.WatchReque
 			return request, newUsageError("--since: %w", err)
 		}
 	}
+	var named subscriber.Source // The names of one sponsor share a lookup on the ledger.
 	for _, argument := range c.Streams {
-		source, err := c.resolveSource(s, argument)
-		if err != nil {
+		source := named
+		if isName := !strings.HasPrefix(argument, "streamjury://"); isName && named.StreamName != "" && streamlist.NormalizeName(argument) == argument {
+			source.StreamName = argument
+		} else if source, err = c.resolveSource(s, argument); err != nil {
 			return request, err
+		} else if isName && c.Sponsor+c.SponsorKey != "" {
+			named = source
 		}
 		request.Sources = append(request.Sources, source)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/publisher"
@@ -232,4 +234,25 @@ func TestSinceStartsAtItsTimeOrReportsAGap(t *testing.T) {
 	require.True(t, n.requireGap(subscription).IsUncertain)
 	request.Since = n.requireMessages(subscription, afterLoss).PublishedAt.Add(time.Microsecond)
 	n.requireMessages(n.subscribeWith(request), n.publishBatches(1)) // A batch before Since shows that the gap is earlier too.
+}
+
+func TestSinceSkipsOnlyWhatABatchProvesToBeEarlier(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, primary := n.subscribe()
+	request := n.newRequest()
+	request.Since = n.requireMessages(subscription, n.publishToAllRelays(400, 10_000)).PublishedAt.Add(time.Microsecond)
+	late := slices.Concat(n.publishToAllRelays(1, 8), n.publishToAllRelays(20, 10_000))
+	subscription = n.subscribeWith(request)
+	n.requireMessages(subscription, late)
+	require.Less(t, subscription.GetStats().Bytes, uint64(400_000), "the relay skips the earlier history")
+
+	// The primary's first batch is then later than Since.
+	var batchCount atomic.Int64
+	primary.setFilter(func(frame wire.Frame) []byte {
+		if frame.Type() == wire.TypeBatch && batchCount.Add(1) <= 5 {
+			return nil
+		}
+		return frame
+	})
+	n.requireMessages(n.subscribeWith(request), late)
 }

@@ -90,6 +90,12 @@ func (h Header) GetNextSequence() protocol.Sequence {
 // GetPublishTime converts PublishedAtMicros.
 func (h Header) GetPublishTime() time.Time { return time.UnixMicro(h.PublishedAtMicros) }
 
+// ProvesEarlierThan reports whether no message before the frame can be confirmed with a later publish time than unixMicros. While
+// the frame is overlapping or provisional, another run may still confirm one.
+func (h Header) ProvesEarlierThan(unixMicros int64) bool {
+	return h.PublishedAtMicros < unixMicros && !h.IsOverlapping && !h.IsProvisional
+}
+
 // IsAfter reports whether h comes later in the stream than other. Every frame is after the zero Header.
 func (h Header) IsAfter(other Header) bool {
 	return cmp.Or(

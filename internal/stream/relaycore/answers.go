@@ -39,7 +39,7 @@ func (l *Log) NewSubscribeAck(mode *apiv1.SetMode, awaitsFill func(cursor protoc
 	switch mode.GetStart() {
 	case apiv1.Start_START_NEW, apiv1.Start_START_REPAIR_ONLY:
 	case apiv1.Start_START_AFTER:
-		cursor = l.findStart(protocol.Sequence(mode.GetAfterSequence()), awaitsFill)
+		cursor = l.findStart(max(protocol.Sequence(mode.GetAfterSequence()), l.findCursorBefore(mode.GetSinceMicros())), awaitsFill)
 	case apiv1.Start_START_LATEST:
 		if cursor = l.GetLatestCursor(); l.latest.RetainedAfter != 0 {
 			cursor = l.findStart(l.latest.RetainedAfter, awaitsFill)

@@ -106,6 +106,18 @@ func (h *history) searchSegments(after protocol.Sequence) int {
 	}
 }
 
+// findCursorBefore returns the start of the last segment that begins before unixMicros, or 0.
+func (h *history) findCursorBefore(unixMicros int64) protocol.Sequence {
+	count := sort.Search(len(h.segments), func(index int) bool {
+		header, _ := wire.Frame(h.segments[index].frames[:h.segments[index].entries[0].end]).DecodeHeader() // The relay has verified it.
+		return unixMicros == 0 || header.PublishedAtMicros >= unixMicros
+	})
+	if count == 0 {
+		return 0
+	}
+	return h.segments[count-1].entries[0].getFirst() - 1
+}
+
 // appendGap merges the gaps that successive heartbeats of one run reveal.
 func (h *history) appendGap(gap Gap) {
 	if index := len(h.gaps) - 1; index >= 0 && h.gaps[index].Until == gap.After && wire.GetGeneration(gap.After) == wire.GetGeneration(gap.Until) {

@@ -96,7 +96,7 @@ func (l *Link) RenewTicket(ticket *apiv1.Ticket) {
 func (l *Link) SendReport(report *apiv1.Receipt) { l.sendControl(wire.TypeReceipt, report) }
 
 func encodeMode(mode subscribercore.Mode) *apiv1.SetMode {
-	return &apiv1.SetMode{Start: apiv1.Start(mode.Start), AfterSequence: uint64(mode.After)}
+	return &apiv1.SetMode{Start: apiv1.Start(mode.Start), AfterSequence: uint64(mode.After), SinceMicros: mode.SinceMicros}
 }
 
 func (l *Link) sendControl(frameType wire.FrameType, body wire.Control) {

@@ -23,6 +23,8 @@ const (
 type Mode struct {
 	Start Start
 	After protocol.Sequence
+	// SinceMicros, unless 0, lets StartAfter begin later: at any batch that was published before this Unix time.
+	SinceMicros int64
 }
 
 // LinkEventKind selects the fields of a LinkEvent that are set.

@@ -34,9 +34,8 @@ type startState struct {
 
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	switch link := relay.link; {
-	case event.Kind == LinkAck && s.config.Mode.Start == StartAfter:
-		s.start.head = event.Header.GetHead()
-		s.fixStart(s.config.Mode.After, wire.Header{})
+	case s.config.Mode.Start == StartAfter:
+		s.considerResumption(event)
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
 	case event.Kind == LinkFrame:
@@ -53,6 +52,23 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 		if s.start.firstAckAt.IsZero() { // The further handshakes may take as long as this one.
 			s.start.firstAckAt, s.start.hedgeAt = s.now, s.now.Add(link.responseTimeout)
 		}
+	}
+}
+
+// considerResumption skips what a relay has skipped for Mode.SinceMicros only if its first batch proves that to be earlier.
+func (s *Subscription) considerResumption(event LinkEvent) {
+	mode, header := s.config.Mode, event.Header
+	switch {
+	case event.Kind == LinkAck:
+		s.start.head, s.start.firstAckAt = header.GetHead(), GetEarliest(s.start.firstAckAt, s.now)
+		if mode.SinceMicros == 0 || event.After <= mode.After || event.After >= header.GetHead() {
+			s.fixStart(mode.After, wire.Header{})
+		}
+	case event.Kind != LinkFrame:
+	case header.ProvesEarlierThan(mode.SinceMicros):
+		s.fixStart(max(mode.After, header.Previous), wire.Header{})
+	default:
+		s.fixStart(mode.After, wire.Header{})
 	}
 }
 
@@ -92,6 +108,12 @@ func (s *Subscription) maintainStart() {
 		s.skipMissing(order.optional)
 	}
 	if !s.needsSecondAck() {
+		return
+	}
+	if s.config.Mode.Start == StartAfter {
+		if s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
+			s.fixStart(s.config.Mode.After, wire.Header{})
+		}
 		return
 	}
 	if s.config.Mode.Start == StartLatest {

@@ -4,7 +4,7 @@ import type { Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 
 /** What a link asks of its relay. */
-export type Mode = { start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined };
+export type Mode = { start: Start.AFTER; after: Sequence; sinceMicros?: number } | { start: Exclude<Start, Start.AFTER>; after?: undefined; sinceMicros?: undefined };
 
 export enum LinkEventKind {
   Tick,

@@ -1,6 +1,6 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval, type Time } from "../time.js";
-import { emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
+import { emptyHeader, getHead, type Header, isAfter, provesEarlierThan } from "../wire/header.js";
 import { getFirstSequence, getGeneration, getHigher, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
@@ -38,9 +38,8 @@ export class StartState {
 export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent): void {
   const { mode } = core.config;
   const { link } = relay;
-  if (event.kind === LinkEventKind.Ack && mode.start === Start.AFTER) {
-    core.start.head = getHead(event.header);
-    fixStart(core, mode.after, emptyHeader);
+  if (mode.start === Start.AFTER) {
+    considerResumption(core, mode.after, mode.sinceMicros ?? 0, event);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
   } else if (event.kind === LinkEventKind.Frame) {
@@ -56,6 +55,17 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
     if (core.start.firstAckAt !== distantFuture) return;
     core.start.firstAckAt = core.now;
     core.start.hedgeAt = core.now + link.responseTimeout; // The further handshakes may take as long as this one.
+  }
+}
+
+/** Skips what a relay has skipped for sinceMicros only if its first batch proves that to be earlier. */
+function considerResumption(core: Core, after: Sequence, sinceMicros: number, event: LinkEvent): void {
+  if (event.kind === LinkEventKind.Ack) {
+    core.start.head = getHead(event.header);
+    core.start.firstAckAt = Math.min(core.start.firstAckAt, core.now);
+    if (sinceMicros === 0 || event.after <= after || event.after >= core.start.head) fixStart(core, after, emptyHeader);
+  } else if (event.kind === LinkEventKind.Frame) {
+    fixStart(core, provesEarlierThan(event.header, sinceMicros) ? getHigher(after, event.header.previous) : after, emptyHeader);
   }
 }
 
@@ -84,6 +94,10 @@ export function maintainStart(core: Core): void {
   const { optional, buffer } = core.order;
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
+  if (core.config.mode.start === Start.AFTER) {
+    if (core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) fixStart(core, core.config.mode.after, emptyHeader);
+    return;
+  }
   if (core.config.mode.start === Start.LATEST) {
     if ((core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || !requestMajorityProofs(core)) && !mayHaveOutdatedKey(core)) startAtLatest(core);
     return;

@@ -75,7 +75,7 @@ export class Driver {
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
     this.receipts = new Receipts(key, this.keeper, this.issuer);
-    this.queue = new DeliveryQueue(settings.sinceMicros);
+    this.queue = new DeliveryQueue(settings.mode.sinceMicros);
     this.reader = new Reader(settings);
     this.watcher = new StatusWatcher(settings, () => this.getStatus());
   }

@@ -15,8 +15,6 @@ export interface Settings extends Pick<SubscribeOptions, "streamName" | "token" 
   minSerial: bigint;
   patterns: Pattern[];
   mode: Mode;
-  /** Unix microseconds, or undefined. */
-  sinceMicros: number | undefined;
   openTimeout: Duration;
 }
 
@@ -33,7 +31,6 @@ export function parseOptions(options: SubscribeOptions): Settings {
     ...parsePinnedKey(pinnedKey),
     patterns: (subjects.length > 0 ? subjects : [""]).map(parsePattern),
     mode: parseMode(options),
-    sinceMicros: options.since && options.since.getTime() * millisecond,
     openTimeout: openTimeoutMs * millisecond,
   };
 }
@@ -52,7 +49,7 @@ function parseMode({ afterSequence = 0n, startAtLatest, since }: SubscribeOption
   checkOption(!startAtLatest || afterSequence === 0n, "afterSequence", afterSequence, "none with startAtLatest");
   const isOnlyStart = !startAtLatest && afterSequence === 0n;
   checkOption(since === undefined || (since instanceof Date && !Number.isNaN(since.getTime()) && isOnlyStart), "since", since, "a Date, without startAtLatest and afterSequence");
-  if (since) return { start: Start.AFTER, after: oldestCursor };
+  if (since) return { start: Start.AFTER, after: oldestCursor, sinceMicros: since.getTime() * millisecond };
   if (startAtLatest) return { start: Start.LATEST };
   return afterSequence === 0n ? { start: Start.NEW } : { start: Start.AFTER, after: afterSequence };
 }

@@ -2,7 +2,7 @@ import type { Gap, Message } from "../api.js";
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { millisecond } from "../time.js";
 import type { BatchMessage } from "../wire/batch.js";
-import type { Header } from "../wire/header.js";
+import { type Header, provesEarlierThan } from "../wire/header.js";
 import { getHigher, oldestCursor, type Sequence } from "../wire/sequence.js";
 import { matchesPattern } from "../wire/subject.js";
 import type { Settings } from "./options.js";
@@ -24,19 +24,18 @@ export class Reader {
   /** Reduces the messages through end to the last one, and the last of each retained subject. */
   private lastValues: { end: Sequence; bySubject: Map<string, Message>; last?: Message } | undefined;
 
-  constructor(private readonly settings: Pick<Settings, "patterns" | "mode" | "sinceMicros">) {}
+  constructor(private readonly settings: Pick<Settings, "patterns" | "mode">) {}
 
   start(after: Sequence, head: Sequence): void {
     if (this.settings.mode.start === Start.LATEST) this.lastValues = { end: head, bySubject: new Map() };
-    else if (this.settings.sinceMicros !== undefined) this.early = {};
+    else if (this.settings.mode.sinceMicros !== undefined) this.early = {};
     else this.cursor = getHigher(after, oldestCursor);
   }
 
   *readDelivery(delivery: Delivery): Generator<Message | Gap | Live, void> {
     const { early } = this;
     if (delivery.kind === "skipped") {
-      // Otherwise another run may still confirm messages in the gap.
-      if (early && !delivery.header.isOverlapping && !delivery.header.isProvisional) early.gap = undefined;
+      if (early && provesEarlierThan(delivery.header, this.settings.mode.sinceMicros ?? 0)) early.gap = undefined;
       return;
     }
     if (early && delivery.kind === "gap" && !delivery.cause) {

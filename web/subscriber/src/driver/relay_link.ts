@@ -129,7 +129,7 @@ export class RelayLink {
     const { binding } = decodeControl(challenge, control.ChallengeSchema);
     if (binding.length !== bindingSize) throw new Error(`challenge has ${binding.length} bytes, expected ${bindingSize}`);
     const proof = await key.signBytes(encodeProof(grant.stream, relay.nodeKey, binding));
-    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after } });
+    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, redundant: this.config.isRedundant, mode: { start: mode.start, afterSequence: mode.after, sinceMicros: BigInt(mode.sinceMicros ?? 0) } });
   }
 
   private async handleFrame(frame: Frame): Promise<LinkEvent[]> {

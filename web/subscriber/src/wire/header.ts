@@ -77,6 +77,11 @@ export function isSameRun(first: Header, second: Header): boolean {
   return first.runId === second.runId && getGeneration(first.firstSequence) === getGeneration(second.firstSequence);
 }
 
+/** Reports whether no message before the frame can be confirmed with a later publish time than unixMicros. */
+export function provesEarlierThan(header: Header, unixMicros: number): boolean {
+  return header.publishedAtMicros < unixMicros && !header.isOverlapping && !header.isProvisional;
+}
+
 /** Reports whether header comes later in the stream than other. */
 export function isAfter(header: Header, other: Header): boolean {
   return (getNextSequence(header) - getNextSequence(other) || header.type - other.type || header.publishedAtMicros - other.publishedAtMicros) > 0;
