@@ -57,6 +57,9 @@ None of the rejected ones was built. The second member could send hashes instead
 | The answer states its age | A liar shortens every lease, unless ages must match too |
 | A node answers only from a recent state (chosen) | Transactions already wait for that. The overlap lasts 68 s longer, and a ledger that seals no round renews no lease |
 
+A node's clocks are the majority's. So a follower that restarts on the old state, and has a majority only with the liar, believes the liar's frozen clock; a review found that. Its own clock
+would close that case, but one crash and one fast clock among three nodes would then stop every confirmation. The threat model states it instead.
+
 The test delays the seals by a dispute of clocks, not by a modified leader; the follower sees the same. The tests of the other lies now run on five nodes too.
 
 ## Wrong guesses

@@ -49,6 +49,9 @@ var mutations = []struct {
 			for id := uint64(1); id <= 5 && response.GetType() == raftpb.MsgAppResp && response.GetIndex() > 100; id++ {
 				c.stepLocal(&raftpb.Message{Type: response.Type, From: &id, To: response.To, Term: response.Term, Index: response.Index})
 			}`,
+		secondPatch: overlaytest.Patch{
+			Path: "../../internal/ledger/node/response_gate.go", Original: "if dependsOnState(request, err) {", Replacement: "if false {",
+		},
 		episodeNames: "no_majority", expectedCheck: "minority",
 	},
 	{

@@ -185,23 +185,25 @@ func (a *payAccount) checkCharge(settlement *apiv1.Settlement, charge *apiv1.Str
 }
 
 // checkStops requires that the evidence covers at most two slots at each end of each stop. A publisher can date the return earlier.
+// The last keepalive may take a slot to arrive, which moves the covered time but does not raise that sum.
 func (t *evidenceTally) checkStops(report reportFunc) {
-	h, tolerance := t.h, 2*t.h.getPresenceInterval()
+	h, slotMs := t.h, t.h.getPresenceInterval().Milliseconds()
 	dead := RelayOutage{Interval: Interval{Start: h.DeadRelayKilledAt}, RelayID: h.DeadRelayID, StoppedUntil: math.MaxInt64 / 2}
 	for _, outage := range append(slices.Clone(h.RelayOutages), dead) {
 		if outage.IsRunning || outage.StoppedUntil == 0 {
 			continue
 		}
 		startMs, endMs := h.StartTime.Add(outage.Start).UnixMilli(), h.StartTime.Add(outage.StoppedUntil).UnixMilli()
-		if coveredMs := h.sumSlotsMs(startMs, endMs, t.covered[outage.RelayID]); coveredMs > (2 * tolerance).Milliseconds() {
-			report("sightings cover %d ms of the stop %+v", coveredMs, outage)
-		}
-		for streamID := range h.Streams {
-			reported := t.reported[position{streamID, outage.RelayID}]
-			paidMs := h.sumSlotsMs(startMs, endMs, t.covered[outage.RelayID], reported)
-			if len(reported) > 0 && paidMs > (tolerance+max(tolerance, maxReportedDowntime)).Milliseconds() {
-				report("sightings and the reports for stream %d cover %d ms of the stop %+v", streamID, paidMs, outage)
+		checkEvidence := func(streamID uint32, returnToleranceMs int64) {
+			sets := []slotSet{t.covered[outage.RelayID], t.reported[position{streamID, outage.RelayID}]}
+			totalMs, interiorMs := h.sumSlotsMs(startMs, endMs, sets...), h.sumSlotsMs(startMs+3*slotMs, endMs-returnToleranceMs, sets...)
+			if totalMs > 2*slotMs+returnToleranceMs || interiorMs > 0 {
+				report("sightings and the reports for stream %d cover %d ms of the stop %+v, %d ms of them away from its ends", streamID, totalMs, outage, interiorMs)
 			}
+		}
+		checkEvidence(0, 2*slotMs)
+		for streamID := range h.Streams {
+			checkEvidence(streamID, max(2*slotMs, maxReportedDowntime.Milliseconds()))
 		}
 	}
 }

@@ -52,10 +52,12 @@ func TestPayNeedsTwoMembersOrThePublisherAndARunningRelay(t *testing.T) {
 		}
 	}
 	require.False(t, hasViolation(stopRelay(0, 4*time.Second)))
-	require.False(t, hasViolation(stopRelay(7*time.Second, 19*time.Second)))
+	require.False(t, hasViolation(stopRelay(7*time.Second, 15*time.Second)))
+	require.False(t, hasViolation(stopRelay(19*time.Second, time.Minute)))
 	for name, modify := range map[string]func(h *History, first, second *apiv1.StreamCharge){
 		"a stop beyond the tolerance of sightings": stopRelay(0, 4001*time.Millisecond),
-		"a stop beyond the publisher's tolerance":  stopRelay(7*time.Second, 19001*time.Millisecond),
+		"a stop beyond the publisher's tolerance":  stopRelay(7*time.Second, 15001*time.Millisecond),
+		"a sighting inside a stop":                 stopRelay(18999*time.Millisecond, time.Minute),
 		"more than the evidence":                   func(_ *History, first, _ *apiv1.StreamCharge) { first.RelayAmounts[0] += 3 },
 		"one member twice":                         func(h *History, _, _ *apiv1.StreamCharge) { h.Export[len(h.Export)-2].MemberID = 1 },
 		"another relay's report":                   func(h *History, _, _ *apiv1.StreamCharge) { h.Export[0].Service[0].RelayId = 2 },
