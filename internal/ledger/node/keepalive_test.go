@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,4 +107,36 @@ func TestKeepaliveThatWaitedInASocketIsIgnored(t *testing.T) {
 		_, isAbsent = sendKeepAlive(1)
 		return !isAbsent
 	})
+}
+
+func TestStepOfAllClocksMovesNoSighting(t *testing.T) {
+	t.Parallel()
+	var offsets [4]atomic.Int64
+	cluster, _ := startWithClockOffsets(t, &offsets)
+	setOffsets := func(offset time.Duration) {
+		for id := range offsets {
+			offsets[id].Store(int64(offset))
+		}
+	}
+	// The nodes have noticed the backward step when the keepalive arrives, but not yet the forward one.
+	for step, delay := range map[time.Duration]time.Duration{-4 * time.Second: time.Second, 4 * time.Second: 0} {
+		relay := cluster.AddRelay("127.0.0.1:1", 1000)
+		relayClient := cluster.NewClient(relay.NodeKey)
+		var sentAt time.Time
+		var sightings []history.Record
+		cluster.WaitUntil("a node reports the relay", func() bool {
+			if sentAt.IsZero() {
+				setOffsets(step)
+				time.Sleep(delay)
+				sentAt = time.Now()
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_ = relayClient.KeepAlive(ctx) // The report may wait for the corrected clocks.
+				setOffsets(0)
+			}
+			sightings = slices.DeleteFunc(listSightings(t, cluster), func(record history.Record) bool { return record.Sightings.Bitmap[0]>>(relay.ID-1)&1 == 0 })
+			return len(sightings) > 0
+		})
+		require.WithinRange(t, time.UnixMilli(sightings[0].Sightings.TimeMs), sentAt.Add(-2*time.Second), sentAt.Add(2*time.Second), "step of %v", step)
+	}
 }

@@ -55,9 +55,15 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 	return response, nil
 }
 
-// findSlot uses the clocks that date a seal.
+// findSlot continues the clocks that date a seal, and the last seal, with the monotonic clock. After a step of the wall clocks
+// a keepalive would otherwise pay for a time in which its relay may be down.
 func (s *service) findSlot() (startMs, endMs int64) {
-	return timeset.NewSlots(s.config.Genesis.Parameters, s.ledger.summary.Load().status.GetLaunchTimeMs()).Find(s.estimateSealTime().UnixMilli())
+	current, now := s.ledger.summary.Load(), protocol.NewTimestamp(s.config.Now())
+	if atStart := protocol.Timestamp(s.rounds.sealTimeAtStart.Load()); atStart != 0 {
+		now = atStart.Add(time.Since(s.rounds.startTime))
+	}
+	now = max(now, current.view.Time.Add(time.Since(current.sealAppliedAt)))
+	return timeset.NewSlots(s.config.Genesis.Parameters, current.status.GetLaunchTimeMs()).Find(int64(now))
 }
 
 // submitPresence returns nil also for a report that the ledger will never take.

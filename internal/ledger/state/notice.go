@@ -51,8 +51,10 @@ func (s *State) pauseRelay(r *relay, status apiv1.RelayStatus) {
 	s.mutateRelay(r, func() { r.Record.Status = status })
 }
 
-func (s *State) resumeRelay(r *relay) {
-	s.mutateRelay(r, func() { r.Record.Status, r.ResumeRound, r.SuspendedWhilePresent = statusActive, 0, false })
+func (s *State) resumeRelay(r *relay) { s.resumeRelayAt(s.header.TimeMs, r) }
+
+func (s *State) resumeRelayAt(timeMs int64, r *relay) {
+	s.mutateRelayAt(timeMs, r, func() { r.Record.Status, r.ResumeRound, r.SuspendedWhilePresent = statusActive, 0, false })
 	if r.Record.Absent {
 		s.startOutage(r)
 	}

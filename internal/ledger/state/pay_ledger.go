@@ -123,7 +123,7 @@ func (l payLedger) ComputeMaxPay(price *statepb.Price, servedMs int64) uint64 {
 func (l payLedger) BeginContact(r *statepb.RelayState) { l.state.closeExemptPeriod(l.getRelay(r)) }
 
 func (l payLedger) EndContact(r *statepb.RelayState, round uint64) {
-	l.state.endContact(l.getRelay(r), round)
+	l.state.endContact(l.getRelay(r), round, l.state.header.TimeMs)
 }
 
 func (l payLedger) RestartGrace(r *statepb.RelayState) { l.state.restartGrace(l.getRelay(r)) }

@@ -75,11 +75,11 @@ func (s *State) markPresent(r *relay, returnedAtMs int64) {
 	s.endOutage(r)
 }
 
-// endContact follows the record of a keepalive that arrived in round.
-func (s *State) endContact(r *relay, round uint64) {
+// endContact follows the record of a keepalive that arrived in round. A suspension ends when the absence does, at returnedAtMs.
+func (s *State) endContact(r *relay, round uint64, returnedAtMs int64) {
 	r.AwaitsFirstKeepalive = false
 	if r.Record.Status == statusSuspended && round >= r.ResumeRound {
-		s.resumeRelay(r)
+		s.resumeRelayAt(returnedAtMs, r)
 	}
 }
 

@@ -51,9 +51,11 @@ func (s *State) applySightings(memberID uint64, report *apiv1.Sightings) error {
 func (s *State) recordSighting(r *relay, heardAtMs, coveredFromMs int64) {
 	s.closeExemptPeriod(r)
 	s.recordContact(r, heardAtMs)
+	returnedAtMs := s.header.TimeMs
 	if r.Record.Absent {
-		s.markPresent(r, min(max(coveredFromMs, r.Court.GetUnpaidSinceMs()), s.header.TimeMs))
+		returnedAtMs = min(max(coveredFromMs, r.Court.GetUnpaidSinceMs()), returnedAtMs)
+		s.markPresent(r, returnedAtMs)
 		s.reclaimPositions(r)
 	}
-	s.endContact(r, s.header.SealedRound)
+	s.endContact(r, s.header.SealedRound, returnedAtMs)
 }

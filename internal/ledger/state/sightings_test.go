@@ -302,6 +302,14 @@ func TestShortReturnOfTheLedgerLeavesNoUnpaidTime(t *testing.T) {
 	}
 }
 
+func TestSuspensionForAnAbsenceAddsNoUnpaidTime(t *testing.T) {
+	network := populateAndLaunch(statetest.NewNetwork(t, epochLength), 10, newOrder("quotes", 5, 600, 1<<30))
+	runOutage(network, 2*epochLength+4*time.Second, 1)
+	require.Equal(t, apiv1.RelayStatus_RELAY_STATUS_SUSPENDED, network.GetRelay(1).Status)
+	network.AdvanceEpochs(1)
+	require.Equal(t, (2*epochLength - 3*slotLength).Milliseconds(), sumUnpaidMs(network, 1))
+}
+
 func TestPaymentListsTheTimeAfterTheLastSightingAsUndecided(t *testing.T) {
 	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
 	network.AdvanceTime(epochLength - 3*slotLength)

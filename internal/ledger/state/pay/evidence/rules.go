@@ -58,24 +58,24 @@ func (s *Rules) AddRelay(r *relay) { s.presenceIndex.add(r) }
 func (*Rules) BeginStatusChange(*relay, int64) {}
 
 func (s *Rules) EndStatusChange(r *relay, timeMs int64) (effectiveMs int64) {
-	r.TrackedTime = s.switchTime(r.TrackedTime, r.IsTracked())
-	r.ServingTime = s.switchTime(r.ServingTime, r.IsServing())
-	r.MaintenanceTime = s.switchTime(r.MaintenanceTime, r.Record.Status == apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE)
+	r.TrackedTime = s.switchTime(r.TrackedTime, r.IsTracked(), timeMs)
+	r.ServingTime = s.switchTime(r.ServingTime, r.IsServing(), timeMs)
+	r.MaintenanceTime = s.switchTime(r.MaintenanceTime, r.Record.Status == apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE, timeMs)
 	if r.Record.Status == apiv1.RelayStatus_RELAY_STATUS_WITHDRAWN {
 		s.presenceIndex.remove(r)
 	}
 	return timeMs
 }
 
-// switchTime returns times with or without everything from the ledger time on.
-func (s *Rules) switchTime(times set, isOn bool) set {
+// switchTime returns times with or without everything from timeMs on.
+func (s *Rules) switchTime(times set, isOn bool, timeMs int64) set {
 	switch times = s.dropBeforeLaunch(times); {
 	case isOn == (times.GetEnd() == timeset.Forever):
 		return times
 	case isOn:
-		return times.Add(s.header.TimeMs, timeset.Forever)
+		return times.Add(timeMs, timeset.Forever)
 	}
-	return times.Clip(0, s.header.TimeMs)
+	return times.Clip(0, timeMs)
 }
 
 // dropBeforeLaunch bounds times while no epoch ends.
