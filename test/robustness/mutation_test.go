@@ -104,7 +104,7 @@ var mutations = []struct {
 	},
 	{
 		name: "a token admits to every stream", path: "../sponsor/issuer/access.go",
-		original: "!slices.ContainsFunc(v.claims.Streams, matchesStream) {", replacement: "!slices.ContainsFunc(v.claims.Streams, matchesStream) && false {",
+		original: "!protocol.MatchesAnyName(v.claims.Streams, streamName) {", replacement: "!protocol.MatchesAnyName(v.claims.Streams, streamName) && false {",
 		episodeNames: "outage", expectedCheck: "access",
 	},
 	{
