@@ -99,9 +99,11 @@ func (c *rules2) getWatchedDeliveries() (watched uint64) {
 	return watched
 }
 
+// refillSponsors keeps no deficit beyond the capacity. One from before a fall in load would stop the sentinel for many epochs.
 func (c *rules4) refillSponsors() {
 	c.budget.Pool.Sponsors = slices.DeleteFunc(c.budget.Pool.Sponsors, func(sponsor *apiv1.SponsorAuditAccount) bool {
-		sponsor.Deficit = max(0, sponsor.Deficit-c.getSponsorPart(protocol.SponsorID(sponsor.SponsorId), c.budget.Pool.Capacity/2)/rules.AccountTicksPerEpoch)
+		capacity := c.getSponsorPart(protocol.SponsorID(sponsor.SponsorId), c.budget.Pool.Capacity)
+		sponsor.Deficit = max(0, min(sponsor.Deficit, capacity)-max(1, capacity/2/rules.AccountTicksPerEpoch))
 		return sponsor.Deficit == 0 && sponsor.WatchedUntilRound <= uint64(c.sealedRound)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 func (n *courtNetwork) registerSentinel() {
@@ -74,4 +75,16 @@ func TestSentinelThatSpendsAllLeavesHalfOfThePoolToPanels(t *testing.T) {
 	}
 	status := n.GetStatus()
 	require.InDelta(t, 0.5, float64(status.AuditBudgetCommitted)/float64(status.AuditBudgetLimit), 0.06)
+}
+
+func TestSentinelRecoversFromWhatItSpentBeforeAFallInLoad(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.registerSentinel()
+	n.AdvanceRound()
+	n.chargeAsSentinel(uint64(n.chargeAsSentinel(0).GetBalance()))
+	n.MustSubmit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{600}})
+	n.AdvanceEpochs(rules.WindowEpochs + 1)
+	allowance := n.GetAuditAllowance(1)
+	require.Positive(t, allowance.GetCapacity())
+	require.InDelta(t, allowance.GetCapacity(), allowance.GetBalance(), 2)
 }
