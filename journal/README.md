@@ -15,6 +15,7 @@ is the design on paper that preceded the code.
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |
 | | [routes-in-the-stream](routes-in-the-stream.md) | The publisher signs the route, so that a subscription follows its relays without an issuer |
+| | [overload](overload.md) | Publishers lengthen batches, and subscribers defer dials, from measured delay |
 | | [tickets-and-slots](tickets-and-slots.md) | Random slots, long-lived tickets, and a subscriber without a goroutine |
 | | [relay-fan-out](relay-fan-out.md) | One epoll loop with `crypto/tls` over memory |
 | | [relay-history-and-gaps](relay-history-and-gaps.md) | A subscription is a cursor into a shared history |

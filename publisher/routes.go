@@ -179,6 +179,7 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requ
 	}
 	p.streams[id].setRoute(publishercore.Route{
 		Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS(), Frame: frame,
+		Deadline: time.Duration(route.GetDeadlineMs()) * time.Millisecond,
 	}, links)
 }
 

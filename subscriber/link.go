@@ -106,6 +106,15 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 			s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkDequeued})
 		}
 	}
+	mayWait := func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.core.IsPrimaryOnlySlow()
+	}
+	setQueued(true)
+	if err := processGate.waitForSpareTime(ctx, mayWait); err != nil {
+		return err
+	}
 	if err := s.client.dials.acquireSlot(ctx, handshake, address, setQueued); err != nil {
 		return err
 	}
@@ -118,9 +127,15 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 
 // handleLinkEvent blocks while the queue is full, which passes the backpressure on to the relay.
 func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEvent) {
+	processGate.acquireSlot()
 	event.Frame = bytes.Clone(event.Frame)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.queue.isPaused {
+		processGate.releaseSlot()
+	} else {
+		defer processGate.releaseSlot()
+	}
 	for s.queue.isPaused && event.Kind != subscribercore.LinkQueued && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
 		s.queue.resumed.Wait()
 	}

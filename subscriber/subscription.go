@@ -122,6 +122,8 @@ func (s *Subscription) start(ctx context.Context) error {
 }
 
 func (s *Subscription) handleTimer() {
+	processGate.acquireLastSlot()
+	defer processGate.releaseSlot()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.timerAt = time.Time{}

@@ -1146,8 +1146,11 @@ type StreamAck struct {
 	// Unless 0, a subscriber has asked for the messages above this sequence number, which exceeds head. It may have followed
 	// a run that the relay has not seen. Nothing proves it.
 	SubscriberCursor uint64 `protobuf:"varint,60,opt,name=subscriber_cursor,json=subscriberCursor,proto3" json:"subscriber_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How long work has recently waited for the relay's processors. The publisher lengthens its batches with the delay that
+	// most relays state.
+	QueueDelayMs  uint32 `protobuf:"varint,62,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamAck) Reset() {
@@ -1232,6 +1235,13 @@ func (x *StreamAck) GetBackpressure() bool {
 func (x *StreamAck) GetSubscriberCursor() uint64 {
 	if x != nil {
 		return x.SubscriberCursor
+	}
+	return 0
+}
+
+func (x *StreamAck) GetQueueDelayMs() uint32 {
+	if x != nil {
+		return x.QueueDelayMs
 	}
 	return 0
 }
@@ -1444,7 +1454,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIdsJ\x04\b\x02\x10\x03\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x99\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xbf\x02\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1454,7 +1464,8 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x05 \x01(\fR\theadProof\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\"\n" +
 	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12+\n" +
-	"\x11subscriber_cursor\x18< \x01(\x04R\x10subscriberCursorJ\x04\b\b\x10\r\"\x9d\x01\n" +
+	"\x11subscriber_cursor\x18< \x01(\x04R\x10subscriberCursor\x12$\n" +
+	"\x0equeue_delay_ms\x18> \x01(\rR\fqueueDelayMsJ\x04\b\b\x10\r\"\x9d\x01\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +

@@ -372,6 +372,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.Stalled = m.Stalled
 	r.Backpressure = m.Backpressure
 	r.SubscriberCursor = m.SubscriberCursor
+	r.QueueDelayMs = m.QueueDelayMs
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -872,6 +873,9 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 		return false
 	}
 	if this.SubscriberCursor != that.SubscriberCursor {
+		return false
+	}
+	if this.QueueDelayMs != that.QueueDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1788,6 +1792,13 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SubscriberCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriberCursor))
 		i--
@@ -2287,6 +2298,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.SubscriberCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubscriberCursor))
+	}
+	if m.QueueDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4371,6 +4385,25 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SubscriberCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+			}
+			m.QueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

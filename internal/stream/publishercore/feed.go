@@ -38,6 +38,8 @@ type feed struct {
 	subscriberCursor protocol.Sequence
 	// isRunStalled is true if the relay reports that the publisher of proof has gone silent.
 	isRunStalled bool
+	// queueDelay is the relay's last StreamAck.queue_delay_ms.
+	queueDelay time.Duration
 	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
 	retryAt     time.Time
 	attachCount int
@@ -180,6 +182,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
 	}
 	feed.gapEnd, feed.hasBackpressure = max(protocol.Sequence(state.GetGapEnd()), feed.discardedUntil), state.GetBackpressure()
+	feed.queueDelay = time.Duration(state.GetQueueDelayMs()) * time.Millisecond
 	s.scheduleFeed(feed)
 	return nil
 }

@@ -23,13 +23,6 @@ const ProgressTimeout = 5 * time.Second
 // maintenanceInterval is the period of Tick while a stream waits for anything but its next batch or heartbeat.
 const maintenanceInterval = 250 * time.Millisecond
 
-const (
-	// congestionDelay exceeds the time in which a healthy relay acknowledges a batch, on any terrestrial path.
-	congestionDelay = 750 * time.Millisecond
-	// congestedBatchInterval is the longest interval that a publisher may configure.
-	congestedBatchInterval = 100 * time.Millisecond
-)
-
 var (
 	// ErrWouldBlock means that the call must be repeated after Actions.HasProgress.
 	ErrWouldBlock = errors.New("would block")
@@ -71,6 +64,7 @@ type Route struct {
 	Secret payloadkey.Secret
 	// DeclaredRate is in messages per second; 0 when the stream declares none.
 	DeclaredRate uint32
+	Deadline     time.Duration
 	// Frame, unless nil, is the signed Route that the relays pass on to subscribers.
 	Frame wire.Frame
 }
@@ -118,6 +112,8 @@ type Stream struct {
 	builder wire.BatchBuilder
 	// sealedAt is the network time of the last batch.
 	sealedAt time.Time
+	// lastSealAt is the same on the driver's clock.
+	lastSealAt time.Time
 	// heldUntil is zero unless a round has left the batch open.
 	heldUntil time.Time
 	// burstLength counts the latest batches that followed each other within wire.BurstInterval.
@@ -195,17 +191,6 @@ func (s *Stream) getNextSequence() protocol.Sequence {
 	return s.signer.GetNextHeader().FirstSequence + protocol.Sequence(s.builder.GetMessageCount())
 }
 
-// HandleRound seals the open batch. While no relay keeps up, it lets the batch grow for congestedBatchInterval instead,
-// because signatures, headers and packets are spent for each batch (journal/subscriber-overload.md).
-func (s *Stream) HandleRound(now time.Time) {
-	inFlight := s.history.listAfter(s.confirmation.received)
-	if len(inFlight) == 0 || now.Sub(inFlight[0].sealedAt) < congestionDelay {
-		s.SealBatch(now)
-	} else if s.builder.GetMessageCount() > 0 && s.heldUntil.IsZero() {
-		s.heldUntil = now.Add(min(congestedBatchInterval, s.heartbeatAt.Sub(now)))
-	}
-}
-
 // SealBatch signs and sends the open batch, if there is one.
 func (s *Stream) SealBatch(now time.Time) {
 	if s.heldUntil = (time.Time{}); s.builder.GetMessageCount() == 0 {
@@ -220,7 +205,8 @@ func (s *Stream) SealBatch(now time.Time) {
 	frame := s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key)
 	s.history.appendBatch(now, frame, s.confirmation.published)
 	s.averagePacer.recordBatch(now, len(frame))
-	if s.burstLength++; networkTime.Round(0).Sub(s.sealedAt) > wire.BurstInterval {
+	s.lastSealAt = now
+	if s.burstLength++; networkTime.Round(0).Sub(s.sealedAt) >= wire.BurstInterval {
 		s.burstLength = 1
 	}
 	s.statement, s.heartbeatAt, s.sealedAt = nil, now.Add(wire.GetHeartbeatInterval(s.config.EpochLength)), networkTime
@@ -254,17 +240,16 @@ func (s *Stream) GetDeadline() time.Time {
 		return time.Time{}
 	}
 	deadline := s.getFeedDeadline()
-	if readAt := s.run.readAt; !readAt.IsZero() && readAt.Before(deadline) {
-		return readAt
+	for _, dueAt := range [...]time.Time{s.run.readAt, s.heldUntil} {
+		if !dueAt.IsZero() && dueAt.Before(deadline) {
+			deadline = dueAt
+		}
 	}
 	return deadline
 }
 
 func (s *Stream) getFeedDeadline() time.Time {
-	switch {
-	case !s.heldUntil.IsZero():
-		return s.heldUntil
-	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
+	if s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0 {
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
 	deadline := s.heartbeatAt

@@ -38,6 +38,7 @@ type modelRelay struct {
 	frames []wire.Frame
 
 	isRefusing, isStalled, hasBackpressure bool
+	queueDelayMs                           uint32
 }
 
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) {
@@ -51,7 +52,7 @@ func (r *modelRelay) newAck() *apiv1.StreamAck {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
 	ack := r.log.NewStreamAck(true)
-	ack.Stalled, ack.Backpressure = r.isStalled, r.hasBackpressure
+	ack.Stalled, ack.Backpressure, ack.QueueDelayMs = r.isStalled, r.hasBackpressure, r.queueDelayMs
 	return ack
 }
 

@@ -200,7 +200,10 @@ func (s *Server) runMaintenance() {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-ticker.C:
+		case dueAt := <-ticker.C:
+			for _, sh := range s.shards {
+				sh.delay.sendProbe(dueAt, sh.Post)
+			}
 		}
 		for _, sh := range s.shards {
 			sh.Execute(sh.checkPublishers)

@@ -17,6 +17,7 @@ type shard struct {
 	publishers  map[*publisherLink]struct{}
 	fanOuts     map[*fanOut]struct{}
 	replay      replayQueue
+	delay       delayMeter
 	signatures  identity.BatchVerifier
 	// receivedFrames is scratch space.
 	receivedFrames []receivedFrame
