@@ -3,6 +3,7 @@ package natsserver
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -59,7 +60,8 @@ func writeConfiguration(directory, address string, key identity.PrivateKey) (str
 	if err != nil {
 		return "", err
 	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	seed := key.Seed()
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 	if err != nil {
 		return "", err
 	}

@@ -176,7 +176,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 		return group.Wait()
 	}
 	pinnedTLS := transport.NewServerConfig(tls.Certificate{})
-	pinnedTLS.Certificates = nil
+	pinnedTLS.Certificates, pinnedTLS.CurvePreferences = nil, append(pinnedTLS.CurvePreferences, issuerclient.SubscriberCurve)
 	pinnedTLS.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.certificate.Load(), nil }
 	startServer := func(listener net.Listener, handler http.Handler, tlsConfig *tls.Config, maxConnections int) {
 		if d.config.WrapHandler != nil {

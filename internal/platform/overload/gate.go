@@ -103,8 +103,19 @@ type waiter struct {
 	source       Source
 	admitted     chan struct{}
 	expectedWait time.Duration
+	// interrupt, if set, is called with gate.mutex held after admitted is closed.
+	interrupt func()
 	// element is nil once the waiter has left the queue.
 	element *list.Element
+}
+
+func (w *waiter) isAdmitted() bool {
+	select {
+	case <-w.admitted:
+		return true
+	default:
+		return false
+	}
 }
 
 // retrySchedule spreads the refused callers over the time that serving them takes.
@@ -132,7 +143,7 @@ func (g *Gate) NewQueue(limits QueueLimits) *Queue {
 
 // WaitForTurn returns nil when the caller may start, a *BusyError, or the error of ctx.
 func (q *Queue) WaitForTurn(ctx context.Context, source Source) error {
-	waiting, err := q.addWaiter(source)
+	waiting, err := q.addWaiter(source, nil)
 	if waiting == nil {
 		return errors.Join(err, ctx.Err())
 	}
@@ -140,7 +151,7 @@ func (q *Queue) WaitForTurn(ctx context.Context, source Source) error {
 }
 
 // addWaiter returns neither result if the caller may start at once.
-func (q *Queue) addWaiter(source Source) (*waiter, error) {
+func (q *Queue) addWaiter(source Source, interrupt func()) (*waiter, error) {
 	g := q.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -158,7 +169,7 @@ func (q *Queue) addWaiter(source Source) (*waiter, error) {
 		q.sources[source] = state
 	}
 	state.waiterCount++
-	added := &waiter{source: source, admitted: make(chan struct{}), expectedWait: time.Duration(q.waiters.Len()) * q.interval}
+	added := &waiter{source: source, interrupt: interrupt, admitted: make(chan struct{}), expectedWait: time.Duration(q.waiters.Len()) * q.interval}
 	added.element = q.waiters.PushBack(added)
 	if !g.isDispatching {
 		g.isDispatching = true
@@ -176,15 +187,19 @@ func (q *Queue) awaitAdmission(ctx context.Context, waiting *waiter) error {
 	case <-ctx.Done():
 	case <-timer.C:
 	}
+	return q.endWait(waiting, ctx.Err())
+}
+
+// endWait returns departure, which is why the caller has left, or else a *BusyError unless it is admitted.
+func (q *Queue) endWait(waiting *waiter, departure error) error {
 	q.gate.mutex.Lock()
 	defer q.gate.mutex.Unlock()
 	if waiting.element != nil {
-		q.removeWaiterLocked(waiting)
-		if ctx.Err() == nil {
+		if q.removeWaiterLocked(waiting); departure == nil {
 			return q.retries.scheduleRetry(q.interval)
 		}
 	}
-	return ctx.Err()
+	return departure
 }
 
 func (q *Queue) removeWaiterLocked(removed *waiter) {
@@ -209,7 +224,9 @@ func (q *Queue) admitTurnLocked() int {
 	for range count {
 		first := q.waiters.Front().Value.(*waiter)
 		q.removeWaiterLocked(first)
-		close(first.admitted)
+		if close(first.admitted); first.interrupt != nil {
+			first.interrupt()
+		}
 	}
 	q.roundCount += count
 	return count

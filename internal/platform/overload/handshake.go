@@ -31,14 +31,19 @@ func LimitHandshakes(config *tls.Config, selectQueue func(*tls.ClientHelloInfo) 
 
 func (q *Queue) waitForHandshakeTurn(hello *tls.ClientHelloInfo) error {
 	socket, readsNotices := hello.Conn, slices.Contains(hello.SupportedProtos, NoticeProtocolName)
-	waiting, err := q.addWaiter(NewAddressSource(socket.RemoteAddr().String()))
+	waiting, err := q.addWaiter(NewAddressSource(socket.RemoteAddr().String()), func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) })
 	if waiting != nil {
-		ctx, stopWatching := watchSocket(hello.Context(), socket, noticeDelay-waiting.expectedWait, func() {
-			if readsNotices {
+		_ = socket.SetWriteDeadline(time.Time{}) // A closed socket fails the read too.
+		giveUpAt := time.Now().Add(q.limits.MaxWait)
+		if readsNotices {
+			if err = watchSocket(socket, waiting, time.Now().Add(min(noticeDelay-waiting.expectedWait, q.limits.MaxWait))); err == nil && !waiting.isAdmitted() {
 				writeNotice(socket, noticeQueued, q.limits.MaxWait)
 			}
-		})
-		err = errors.Join(q.awaitAdmission(ctx, waiting), stopWatching())
+		}
+		if err == nil {
+			err = watchSocket(socket, waiting, giveUpAt)
+		}
+		err = errors.Join(q.endWait(waiting, err), socket.SetReadDeadline(time.Time{}))
 		timeout := time.AfterFunc(handshakeTimeout, func() { _ = socket.Close() })
 		context.AfterFunc(hello.Context(), func() { timeout.Stop() })
 	}
@@ -56,24 +61,13 @@ const handshakeTimeout = 10 * time.Second
 
 var errClientLeft = errors.New("the client disconnected, or sent data, before the ServerHello")
 
-// watchSocket returns a context that ends when the client disconnects. It calls onDelay if stop is not called within maxDelay.
-func watchSocket(parent context.Context, socket net.Conn, maxDelay time.Duration, onDelay func()) (ctx context.Context, stop func() error) {
-	ctx, cancel := context.WithCancel(parent)
-	result, delayDone := make(chan error, 1), make(chan struct{})
-	_ = socket.SetDeadline(time.Time{}) // A closed socket fails the read too.
-	go func() {
-		defer cancel()
-		if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-			result <- errClientLeft
-		}
-		close(result)
-	}()
-	delay := time.AfterFunc(maxDelay, func() { onDelay(); close(delayDone) })
-	return ctx, func() error {
-		if !delay.Stop() {
-			<-delayDone
-		}
-		_ = socket.SetReadDeadline(time.Unix(1, 0))
-		return errors.Join(<-result, socket.SetReadDeadline(time.Time{}))
+// watchSocket returns nil at the admission or the deadline. A goroutine for it would double the memory of a queued handshake.
+func watchSocket(socket net.Conn, waiting *waiter, deadline time.Time) error {
+	if _ = socket.SetReadDeadline(deadline); waiting.isAdmitted() { // The admission's deadline may have been overwritten.
+		return nil
 	}
+	if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return errClientLeft
+	}
+	return nil
 }

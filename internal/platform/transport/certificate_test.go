@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -20,8 +21,11 @@ import (
 )
 
 func generateCertificate(t *testing.T) tls.Certificate {
-	certificate, err := transport.NewCertificate(identity.GenerateKey())
+	key := identity.GenerateKey()
+	certificate, err := transport.NewCertificate(key)
 	require.NoError(t, err)
+	seed := key.Seed()
+	certificate.PrivateKey = ed25519.NewKeyFromSeed(seed[:]) // PKCS #8 encodes only this type.
 	return certificate
 }
 

@@ -27,6 +27,9 @@ const (
 	// ClientKeyProtocolName is the ALPN name by which a client announces its certificate.
 	ClientKeyProtocolName = "streamjury.key"
 
+	// SubscriberCurve is the key exchange of subscribers. Go computes it in three quarters of the time of X25519.
+	SubscriberCurve = tls.CurveP256
+
 	// maxResponseSize holds the largest batch of audit tickets, each with its own route.
 	maxResponseSize = 4 << 20
 	// maxRequestsInFlight bounds the requests to one issuer. Without it, a slow issuer accumulates every waiting
@@ -82,7 +85,7 @@ func newIssuerConnection(issuer Issuer, dial transport.DialFunc, certificates []
 		return c.dialIssuer(ctx, dial, address, config)
 	}
 	if len(certificates) == 0 {
-		settings.IdleConnTimeout = subscriberIdleTimeout
+		settings.IdleConnTimeout, config.CurvePreferences = subscriberIdleTimeout, []tls.CurveID{SubscriberCurve}
 	}
 	if len(certificates) == 0 && !issuer.IsRenewal { // Joins go one request at a time, and HTTP/2 would add a fifth to the issuer's cost.
 		settings.Protocols, config.NextProtos[1] = new(http.Protocols), "http/1.1"

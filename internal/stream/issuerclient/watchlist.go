@@ -26,6 +26,8 @@ type ticketBatcher struct {
 	mutex     sync.Mutex
 	waiting   []*ticketCall
 	isSending bool
+	// hasFinished is true once no call has been left to send.
+	hasFinished atomic.Bool
 }
 
 // ticketCall is one subscription's request. result or err is set before done is closed.
@@ -69,6 +71,10 @@ func (p *Pool) sendBatches(issuer Issuer, batcher *ticketBatcher) {
 			}
 			close(call.done)
 		}
+	}
+	// Most clients join once, and their idle connections would be most of an issuer's memory.
+	if !issuer.IsRenewal && !batcher.hasFinished.Swap(true) {
+		p.getConnection(issuer).http.CloseIdleConnections()
 	}
 }
 
