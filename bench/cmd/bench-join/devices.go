@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -31,7 +34,7 @@ type deviceGroup struct {
 	FirstIndex, EndIndex, Concurrency int
 	// ArrivalRate, unless it is 0, replaces Concurrency.
 	ArrivalRate float64
-	SkipLatest  bool
+	Until       string
 	PathPrefix  string
 }
 
@@ -86,13 +89,22 @@ func (g deviceGroup) runDevices() (err error) {
 func (g deviceGroup) joinStreams(ctx context.Context, devices *errgroup.Group, index int, token string) error {
 	dialer := transport.NewDialer()
 	dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(1+index>>16), byte(index>>8), byte(index))}
-	device := subscriber.NewClient(subscriber.Config{Dial: transport.OverlapDials(dialer.DialContext)})
+	dial := transport.OverlapDials(dialer.DialContext)
+	if g.Until == "grant" {
+		source := g.Sources[0]
+		session := issuerclient.NewPool(dial).NewSession(source.IssuerAddress, source.ServiceKey, source.StreamName, identity.GenerateKey())
+		session.SetSource(strings.Fields(strings.ReplaceAll(source.FallbackAddresses, ",", " ")), 0)
+		_, err := session.RequestGrant(ctx, token)
+		devices.Go(func() error { return err })
+		return err
+	}
+	device := subscriber.NewClient(subscriber.Config{Dial: dial})
 	var joins errgroup.Group
 	for _, source := range g.Sources {
 		joins.Go(func() error {
-			subscription, err := device.Subscribe(ctx, subscriber.Request{Source: source, Token: token, StartAtLatest: !g.SkipLatest})
+			subscription, err := device.Subscribe(ctx, subscriber.Request{Source: source, Token: token, StartAtLatest: g.Until == "message"})
 			number := -1
-			if err == nil && !g.SkipLatest {
+			if err == nil && g.Until == "message" {
 				number, err = readNumber(ctx, subscription)
 			}
 			devices.Go(func() error { return fmt.Errorf("device %d: %w", index, followNumbers(ctx, subscription, number, err)) })

@@ -36,7 +36,7 @@ type options struct {
 	Devices     int           `default:"100000" help:"Devices that join."`
 	Concurrency int           `default:"4000" help:"Devices that are joining at one time."`
 	Watchlist   int           `default:"1" help:"Streams to which each device subscribes."`
-	SkipLatest  bool          `help:"A device has joined once a relay has accepted it. Asking a majority of the relays for the latest message costs it more than the rest of a join."`
+	Until       string        `default:"message" enum:"message,relay,grant" help:"What ends a join: the latest message, the acceptance by a relay, or the grant. The last two spare the machine most of a device's work."`
 	Issuers     int           `default:"1" help:"Sponsor daemons."`
 	IssuerCores int           `default:"4" help:"Cores of each sponsor daemon. Devices, relays and the ledger share the others."`
 	Overload    float64       `help:"After those devices, as many again arrive at this multiple of their rate, whatever the issuers answer."`

@@ -69,7 +69,7 @@ func (w *wave) startProcesses(startAt time.Time) error {
 	processCount := w.countProcesses()
 	for index := range processCount {
 		group := deviceGroup{
-			TokenSecret: w.config.TokenSecret, SkipLatest: w.SkipLatest, StartAt: startAt, Concurrency: max(1, w.Concurrency/processCount), ArrivalRate: w.arrivalRate / float64(processCount),
+			TokenSecret: w.config.TokenSecret, Until: w.Until, StartAt: startAt, Concurrency: max(1, w.Concurrency/processCount), ArrivalRate: w.arrivalRate / float64(processCount),
 			FirstIndex: w.firstIndex + index*w.Devices/processCount, EndIndex: w.firstIndex + (index+1)*w.Devices/processCount,
 			PathPrefix: filepath.Join(w.config.Directory, fmt.Sprint(w.name, index)),
 		}
