@@ -95,7 +95,9 @@ func (g deviceGroup) joinStreams(ctx context.Context, devices *errgroup.Group, i
 		session := issuerclient.NewPool(dial).NewSession(source.IssuerAddress, source.ServiceKey, source.StreamName, identity.GenerateKey())
 		session.SetSource(strings.Fields(strings.ReplaceAll(source.FallbackAddresses, ",", " ")), 0)
 		_, err := session.RequestGrant(ctx, token)
-		devices.Go(func() error { return err })
+		for err != nil && retry.Sleep(ctx, max(time.Second, session.GetRetryDelay())) == nil {
+			_, err = session.RequestGrant(ctx, token)
+		}
 		return err
 	}
 	device := subscriber.NewClient(subscriber.Config{Dial: dial})

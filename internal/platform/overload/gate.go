@@ -22,7 +22,7 @@ const (
 	// minRetryDelay is the resolution of the Retry-After header.
 	minRetryDelay = time.Second
 	// MaxRetryDelay bounds what a server asks for, and what a client obeys.
-	MaxRetryDelay = time.Minute
+	MaxRetryDelay = 3 * time.Minute
 	// intervalSampleCount is the number of rounds over which Queue.interval is a moving average.
 	intervalSampleCount = 8
 )
@@ -121,10 +121,10 @@ func (w *waiter) isAdmitted() bool {
 // retrySchedule spreads the refused callers over the time that serving them takes.
 type retrySchedule struct{ lastRetryAt time.Time }
 
-// scheduleRetry assumes twice the measured rate, because the refusals themselves lower that. An early retry only waits in the queue.
+// scheduleRetry assumes 1.5 times the measured rate, because the refusals themselves lower that. An early retry only waits in the queue.
 func (s *retrySchedule) scheduleRetry(interval time.Duration) *BusyError {
 	now := time.Now()
-	delay := min(max(s.lastRetryAt.Sub(now)+interval/2, minRetryDelay), MaxRetryDelay)
+	delay := min(max(s.lastRetryAt.Sub(now)+interval*2/3, minRetryDelay), MaxRetryDelay)
 	s.lastRetryAt = now.Add(delay)
 	if delay == MaxRetryDelay { // Equal delays would make the rest of a burst return as one.
 		delay -= rand.N(MaxRetryDelay / 2)

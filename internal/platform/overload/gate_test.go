@@ -60,7 +60,7 @@ func TestOneSourceTakesNeitherAQueueNorAllTurns(t *testing.T) {
 	}
 }
 
-func TestRefusedCallersReturnAtTwiceTheServiceRate(t *testing.T) {
+func TestRefusedCallersReturnSomewhatAboveTheServiceRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, runRound := newSteppedGate(t)
 		queue := gate.NewQueue(QueueLimits{MaxLength: 100 * roundSize, MaxWait: time.Hour})
@@ -75,7 +75,7 @@ func TestRefusedCallersReturnAtTwiceTheServiceRate(t *testing.T) {
 		for range 2000 {
 			require.ErrorAs(t, <-refusals, &last)
 		}
-		require.InDelta(t, (minRetryDelay + 2000*5*time.Millisecond).Seconds(), last.RetryDelay.Seconds(), 0.1)
+		require.InDelta(t, (minRetryDelay + 2000*10*time.Millisecond*2/3).Seconds(), last.RetryDelay.Seconds(), 0.1)
 	})
 }
 
@@ -120,7 +120,7 @@ func TestSourcesThatShareAQueueShareItsRetryRate(t *testing.T) {
 			require.ErrorAs(t, <-refusals, &last)
 		}
 		// The queue has half of the admissions, one in 20 ms.
-		require.InEpsilon(t, (minRetryDelay + time.Duration(refusedCount)*10*time.Millisecond).Seconds(), last.RetryDelay.Seconds(), 0.05)
+		require.InEpsilon(t, (minRetryDelay + time.Duration(refusedCount)*20*time.Millisecond*2/3).Seconds(), last.RetryDelay.Seconds(), 0.05)
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/streamjury/streamjury/internal/platform/transport"
 )
 
 // MaxSilentWait is the QueueLimits.MaxWait for callers that get no notice. It is under half of every client's timeout.
@@ -48,6 +50,7 @@ func (q *Queue) waitForHandshakeTurn(hello *tls.ClientHelloInfo) error {
 		context.AfterFunc(hello.Context(), func() { timeout.Stop() })
 	}
 	if busy, isBusy := errors.AsType[*BusyError](err); isBusy && readsNotices {
+		transport.DelayWritesUntilClose(socket)
 		writeNotice(socket, noticeBusy, busy.RetryDelay)
 	}
 	if err != nil {

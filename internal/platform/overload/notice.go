@@ -8,7 +8,7 @@ import (
 )
 
 // NoticeProtocolName, among the ALPN names of a ClientHello, lets the server precede its first TLS record with notices.
-// A notice is its type (1) | a duration in milliseconds (2, big-endian). It is unauthenticated, and can only delay a client.
+// A notice is its type (1) | a duration in units of noticeUnit (2, big-endian). It is unauthenticated, and can only delay a client.
 const NoticeProtocolName = "streamjury.wait"
 
 const (
@@ -17,13 +17,14 @@ const (
 	// noticeBusy has the retry delay, and ends the connection.
 	noticeBusy = 'B'
 	noticeSize = 3
+	noticeUnit = 10 * time.Millisecond
 	// noticeDelay spares a short wait the cost of a notice.
 	noticeDelay = time.Second
 )
 
 // writeNotice leaves a failure to the socket's next use.
 func writeNotice(socket net.Conn, noticeType byte, duration time.Duration) {
-	_, _ = socket.Write(binary.BigEndian.AppendUint16([]byte{noticeType}, uint16(duration.Milliseconds())))
+	_, _ = socket.Write(binary.BigEndian.AppendUint16([]byte{noticeType}, uint16(duration/noticeUnit)))
 }
 
 // noticeReader removes the notices from the start of a client's input.
@@ -63,7 +64,7 @@ func (r *noticeReader) handleNotice(prefix []byte) error {
 	if _, err := io.ReadFull(r.Conn, notice[copy(notice[:], prefix):]); err != nil {
 		return err
 	}
-	duration := min(time.Duration(binary.BigEndian.Uint16(notice[1:]))*time.Millisecond, MaxRetryDelay)
+	duration := min(time.Duration(binary.BigEndian.Uint16(notice[1:]))*noticeUnit, MaxRetryDelay)
 	if notice[0] == noticeBusy {
 		return &BusyError{duration}
 	}

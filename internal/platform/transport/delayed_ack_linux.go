@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -12,4 +13,13 @@ func DelayHandshakeACKs(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure costs only packets.
 	})
+}
+
+// DelayWritesUntilClose makes the last bytes of a TCP connection share a packet with its FIN.
+func DelayWritesUntilClose(connection net.Conn) {
+	if socket, isSocket := connection.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil { // A failure costs only a packet.
+			_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, 1) })
+		}
+	}
 }

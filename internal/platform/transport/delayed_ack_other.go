@@ -2,7 +2,13 @@
 
 package transport
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // DelayHandshakeACKs is a Control function for a dialer or listener. It has an effect only on Linux.
 func DelayHandshakeACKs(_, _ string, _ syscall.RawConn) error { return nil }
+
+// DelayWritesUntilClose has an effect only on Linux.
+func DelayWritesUntilClose(net.Conn) {}

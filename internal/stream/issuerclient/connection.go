@@ -132,11 +132,11 @@ func (c *issuerConnection) dialIssuer(ctx context.Context, dial transport.DialFu
 	}
 	if err != nil {
 		c.hasSilentHandshake.Store(ctx.Err() != nil && len(config.Certificates) == 0)
-		_ = socket.Close()
+		_ = coalescing.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
 	if secured.ConnectionState().NegotiatedProtocol != "h2" { // HTTP/2 needs the type *tls.Conn.
-		return resettingConn{secured, socket}, nil
+		return alertlessConn{secured}, nil
 	}
 	return secured, nil
 }

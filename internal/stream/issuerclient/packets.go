@@ -40,24 +40,25 @@ func (s *coalescingSocket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// Close sends one reset, where a FIN takes up to four packets, and is retransmitted to an overloaded host.
+func (s *coalescingSocket) Close() error {
+	if socket, isTCP := s.Conn.(interface{ SetLinger(int) error }); isTCP {
+		_ = socket.SetLinger(0) // A failure costs only packets.
+	}
+	return s.Conn.Close()
+}
+
 func (s *coalescingSocket) flush() error {
 	_, err := s.Conn.Write(s.pending)
 	s.pending = nil
 	return err
 }
 
-// resettingConn closes with one packet in place of five. Each response states its own end.
-type resettingConn struct {
-	*tls.Conn
-	socket net.Conn
-}
 
-func (c resettingConn) Close() error {
-	if socket, isTCP := c.socket.(interface{ SetLinger(int) error }); isTCP {
-		_ = socket.SetLinger(0) // A failure costs only packets.
-	}
-	return c.socket.Close()
-}
+// alertlessConn closes without a TLS alert. Each response states its own end.
+type alertlessConn struct{ *tls.Conn }
+
+func (c alertlessConn) Close() error { return c.NetConn().Close() }
 
 // bufferBody lets net/http write the body of request together with its header.
 func bufferBody(request *http.Request) error {

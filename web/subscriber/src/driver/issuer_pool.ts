@@ -6,7 +6,7 @@ import { TicketBatcher } from "./ticket_batcher.js";
 /** A page's requests to issuers that do not answer are bounded by retryBurst at once, and then one in each retryInterval. */
 const retryBurst = 8;
 const retryInterval = second;
-const maxRetryDelay = 60 * second;
+const maxRetryDelay = 180 * second;
 /** Bounds the delay after a long silence. It is the time over which the largest crowd spreads its attempts. */
 const maxSilenceDelay = 120 * second;
 /** After this time a failure no longer lowers an issuer's rank. */
