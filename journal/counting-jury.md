@@ -69,7 +69,7 @@ the sentinel's part at any threshold, and an outage that is not total supplies t
 
 - An accused could repeat its announcement of a restart without a fee. A repeat is now rejected.
 - Only follow-up juries surveyed other relays, so a shared partition supplied a first confirmation, and the relay's own outage the second. Every jury surveys.
-- [Outages with long periods](bugs/long-period-outages-stay.md) no longer eject.
+- [Outages with long periods](bugs/fixed/long-period-outages-stay.md) no longer eject.
 - Two restarts within one jury, or one that cannot be announced in time, count as the outage.
 - `TestDemoWithoutASentinelEjectsItsDroppers` requires all of 144 trials, and is now an [expected failure](bugs/peers-flag-dropper-late.md), beside a test of 99% of 300. Over 240 seeds, rules 3 missed 1 of 720 and rules 4 miss 3: one that no peer flagged for
   80 s, and two whose first jury on skips had only 11 guilty seats.
@@ -90,9 +90,9 @@ The search among honest relays keeps that half empty. Making it yield sooner (`s
 [The guarantees](../docs/guarantees.md#other-droppers) have the figures. Path faults are ejected two to three times as often as under rules 3 when many relays drop at once,
 but far less often than the 97% that was the aim. At full scale `mixed-60` fell from 98% to 94%, in only three runs: a loss of exactly 10% leaves the follow-up too short a window.
 
-- **[Short epochs lost a case](bugs/short-epochs-hide-partial-downtime.md).** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records
+- **[Short epochs lost a case](bugs/fixed/short-epochs-hide-partial-downtime.md).** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records
   span too much of the epoch to leave a follow-up window. At 600 s, 9 of 9 `declared_gaps` droppers are ejected.
-- **Without a sentinel, skips take longer.** At full scale 178 of 180 random droppers were ejected in time, against 1,020 of 1,020: a jury can [take skips for downtime](bugs/jury-takes-skips-for-downtime.md).
+- **Without a sentinel, skips take longer.** At full scale 178 of 180 random droppers were ejected in time, against 1,020 of 1,020: a jury can [take skips for downtime](bugs/fixed/jury-takes-skips-for-downtime.md).
 - **Real processes, on an overloaded machine.** The demo passes. `honest-outages` and `honest-partitions` ran once each, and ejected nobody, but both exit with 1.
   The first [missed](bugs/overload-misses-messages.md) 1 of 7.2 million messages. The second also missed messages, spent 1.19% on audits, and paid one relay 94%.
 - **Not built:** one prepaid budget for all audit messages, which would make P4 hold by construction; and a cheap first sign of partial silence without a sentinel.

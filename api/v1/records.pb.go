@@ -1803,7 +1803,9 @@ type AuditTarget struct {
 	Relay   *RelayEndpoint         `protobuf:"bytes,1,opt,name=relay,proto3" json:"relay,omitempty"`
 	Streams []*AuditStream         `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	// True while the relay is absent in a shared outage. It is unpaid and its downtime is excused, so a sample proves nothing.
-	IsExcused     bool `protobuf:"varint,90,opt,name=is_excused,json=isExcused,proto3" json:"is_excused,omitempty"`
+	IsExcused bool `protobuf:"varint,90,opt,name=is_excused,json=isExcused,proto3" json:"is_excused,omitempty"`
+	// A jury examines the relay, or is due to.
+	HasJury       bool `protobuf:"varint,80,opt,name=has_jury,json=hasJury,proto3" json:"has_jury,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1857,13 @@ func (x *AuditTarget) GetStreams() []*AuditStream {
 func (x *AuditTarget) GetIsExcused() bool {
 	if x != nil {
 		return x.IsExcused
+	}
+	return false
+}
+
+func (x *AuditTarget) GetHasJury() bool {
+	if x != nil {
+		return x.HasJury
 	}
 	return false
 }
@@ -2800,12 +2809,13 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"closedAtMs\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\x96\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xb1\x01\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\x12\x1d\n" +
 	"\n" +
-	"is_excused\x18Z \x01(\bR\tisExcused\"\xd7\x03\n" +
+	"is_excused\x18Z \x01(\bR\tisExcused\x12\x19\n" +
+	"\bhas_jury\x18P \x01(\bR\ahasJury\"\xd7\x03\n" +
 	"\vAuditStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +

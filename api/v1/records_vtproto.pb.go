@@ -537,6 +537,7 @@ func (m *AuditTarget) CloneVT() *AuditTarget {
 	r := new(AuditTarget)
 	r.Relay = m.Relay.CloneVT()
 	r.IsExcused = m.IsExcused
+	r.HasJury = m.HasJury
 	if rhs := m.Streams; rhs != nil {
 		tmpContainer := make([]*AuditStream, len(rhs))
 		for k, v := range rhs {
@@ -1521,6 +1522,9 @@ func (this *AuditTarget) EqualVT(that *AuditTarget) bool {
 				return false
 			}
 		}
+	}
+	if this.HasJury != that.HasJury {
+		return false
 	}
 	if this.IsExcused != that.IsExcused {
 		return false
@@ -3351,6 +3355,18 @@ func (m *AuditTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.HasJury {
+		i--
+		if m.HasJury {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Streams) > 0 {
 		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Streams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4643,6 +4659,9 @@ func (m *AuditTarget) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasJury {
+		n += 3
 	}
 	if m.IsExcused {
 		n += 3
@@ -9248,6 +9267,26 @@ func (m *AuditTarget) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasJury", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasJury = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsExcused", wireType)

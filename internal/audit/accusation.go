@@ -1,14 +1,13 @@
 package audit
 
 import (
+	"slices"
 	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
-
-// pathLogThreshold is low, because an accusation of path faults is no evidence, and a wrong one costs only a jury's
-// samples. The weights of the tests alone put its error near a hundredth.
-const pathLogThreshold = -1
 
 // takeAccusation returns a proof that is due on the ledger. After one of skips, sampling waits for the jury. After any
 // other the evidence starts again, so that the next accusation proves further loss.
@@ -16,50 +15,78 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	epochLength := w.config.EpochLength
 	found, isProved := w.findAccusation(now, audited)
 	interval := scaleDuration(epochLength, accusationEpochs)
+	// The least jury that an alleged total loss obtains cannot confirm a partial one.
+	isMostlyDown := isProved && found.class == classPath && found.sampler.describeFailures(found.downtime).GetIsMostlyDown()
 	if found.class == classPath {
-		interval = epochLength
-	}
-	if !isProved {
-		return proof{}, false
-	} else if now.Sub(audited.accusedAt[found.class]) < interval {
-		if found.class == classPath && audited.showsOnlyPathFaults() { // Two proofs are enough for a claim.
-			audited.provedUntil = audited.accusedAt[classPath].Add(interval)
+		if interval = epochLength; audited.wasMostlyDown && !isMostlyDown {
+			interval = 0
 		}
+	}
+	if !isProved || now.Sub(audited.accusedAt[found.class]) < interval {
 		return proof{}, false
 	}
 	switch {
 	case found.class == classRelay:
 		audited.pausedUntil = now.Add(interval)
-	case found.class == classDeclared && w.sponsor != 0: // Only a record in this one's follow-up window can eject.
-		fromMs, _ := rules.GetFollowUpWindow(0, found.downtime.lastAt.UnixMilli(), epochLength)
-		audited.provedUntil = time.UnixMilli(fromMs + 2) // The encoded period starts a millisecond before its first failure.
+	case found.class == classDeclared && w.sponsor != 0:
+		audited.provedUntil = audited.scheduleNextRecord(now, found.downtime, epochLength)
 		audited.restartEvidence(audited.provedUntil, classDeclared)
 	default:
 		audited.restartEvidence(now, found.class)
 	}
-	audited.accusedAt[found.class] = now
+	audited.accusedAt[found.class], audited.wasMostlyDown = now, isMostlyDown
 	w.budget.spendMessages(exchangeMessages)
 	return found, true
+}
+
+// scheduleNextRecord returns the start of the next proof of declared loss. A proof inside the follow-up window ejects. While
+// that is too short for one, a further proof lengthens it.
+func (s *suspect) scheduleNextRecord(now time.Time, proved downtime, epochLength time.Duration) time.Time {
+	s.records = append(slices.DeleteFunc(s.records, func(period *apiv1.DowntimePeriod) bool {
+		return now.Sub(time.UnixMilli(period.StartedAtMs)) > rules.ConfirmationEpochs*epochLength
+	}), proved.encodePeriod())
+	window, isExcused := rules.FindFollowUpWindow(s.records, epochLength)
+	start := time.UnixMilli(window.FromMs + 2) // The encoded period starts a millisecond before its first failure.
+	if !isExcused || window.GetLength() < 2*proved.getSpan() && now.Add(proved.getSpan()).Before(start) {
+		return now
+	}
+	return start
 }
 
 // findAccusation returns the strongest proof that no restart explains.
 func (w *watcher) findAccusation(now time.Time, audited *suspect) (proof, bool) {
 	epochLength := w.config.EpochLength
 	found, isProved := audited.findProof(now, classRelay, w.policy.logThreshold, epochLength)
-	if !isProved && audited.showsOnlyPathFaults() {
-		found, isProved = audited.findProof(now, classPath, pathLogThreshold, epochLength)
-	}
-	if !isProved || found.class == classRelay {
-		return found, isProved
-	}
-	if found.class == classDeclared && w.sponsor != 0 {
+	switch {
+	case isProved && found.class == classRelay:
+		return found, true
+	case isProved && found.class == classDeclared && w.sponsor != 0:
 		return found.selectRecord(w.policy.logThreshold, epochLength)
+	case audited.showsOnlyPathFaults(), w.sponsor == 0 && audited.showsOnlyDowntime():
+		found, isProved = audited.findPathFaults(now, w.policy.pathScore, epochLength)
 	}
 	span := found.downtime.getSpan()
 	if audited.isTotallySilent() { // One sample can then outlast a restart.
 		span = max(span, audited.focus.longestSilence)
 	}
-	return found, span > rules.GetExcusedRestart(epochLength)
+	return found, isProved && (audited.checksOutage || span > rules.GetExcusedRestart(epochLength))
+}
+
+// findPathFaults compares the ejected with the allowed loss by a likelihood ratio, with each sample as one observation. That
+// bounds no error, and needs a fifth of a proof's samples. An accusation of path faults is no evidence: it only obtains a panel.
+func (s *suspect) findPathFaults(now time.Time, minScore float64, epochLength time.Duration) (proof, bool) {
+	for index := range s.samplers {
+		current := &s.samplers[index]
+		if current.evidence == nil {
+			continue
+		}
+		estimate := current.estimateEpisode(now, classPath, epochLength)
+		score := failureScore*float64(estimate.failedCount) - deliveryScore*float64(estimate.servedCount)
+		if score >= minScore || estimate.failedCount > 0 && s.population != nil && s.isTotallySilent() { // That obtains only the least jury.
+			return proof{class: classPath, sampler: current, downtime: estimate}, true
+		}
+	}
+	return proof{}, false
 }
 
 func (s *suspect) restartEvidence(at time.Time, firstClass faultClass) {

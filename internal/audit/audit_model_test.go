@@ -215,16 +215,23 @@ func (m *auditModel) runSeat(record *apiv1.Case) (ballot *apiv1.CastVote, isAdve
 	return ballot, ballot.GetFinding() == apiv1.Finding_FINDING_GUILTY || ballot.GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE
 }
 
-// runCase takes one seat's ballots for confirmations, and reports whether they eject: a first jury, and its follow-up.
+// runCase takes one seat's ballots for confirmations, and reports whether they eject: a first jury, one that lengthens a
+// short window, and the follow-up.
 func (m *auditModel) runCase(record *apiv1.Case) bool {
-	first, isAdverse := m.runSeat(record)
-	confirmed := first.GetSamples().GetDowntime()
-	if confirmed == nil {
-		return isAdverse
+	var confirmations []*apiv1.DowntimePeriod
+	for {
+		startMs := m.getTime().UnixMilli()
+		ballot, isAdverse := m.runSeat(record)
+		period := ballot.GetSamples().GetDowntime()
+		if period == nil || period.LacksRoute {
+			return isAdverse && period == nil
+		} else if court.ExceedsExcusedOutages(confirmations, period, testEpochLength) {
+			return true
+		} else if confirmations = append(confirmations, period); len(confirmations) == 3 {
+			return false
+		}
+		if window, _ := rules.FindFollowUpWindow(confirmations, testEpochLength); len(confirmations) > 1 || !window.IsTooShortFor(period.EndedAtMs-startMs, testEpochLength) {
+			m.now = max(m.now, time.UnixMilli(window.FromMs).Sub(scriptStart))
+		}
 	}
-	fromMs, _ := rules.GetFollowUpWindow(confirmed.StartedAtMs, confirmed.EndedAtMs, testEpochLength)
-	m.now = max(m.now, time.UnixMilli(fromMs).Sub(scriptStart))
-	second, isAdverse := m.runSeat(record)
-	period := second.GetSamples().GetDowntime()
-	return isAdverse && (period == nil || !period.LacksRoute && !confirmed.LacksRoute && court.FollowsConfirmation(period, confirmed, testEpochLength))
 }

@@ -12,8 +12,8 @@ import (
 // maxObservations bounds the memory of one history.
 const maxObservations = 4096
 
-// availabilityHistory estimates how long a relay was down, once the e-process has proved that it was. It starts at the
-// first sample with downtime, and is ordered by time.
+// availabilityHistory estimates how long a relay was down, once the e-process has proved that it was. It is
+// ordered by time, and starts at the first sample with downtime, or as long ago as a sample that is still open can have failed.
 type availabilityHistory []availability
 
 // availability is what one sample showed. It stands for the time until the next one. Sampling is faster after a
@@ -24,9 +24,8 @@ type availability struct {
 	lostShare float64
 	// isRefusal marks a failure that would have shown on a silent stream too.
 	isRefusal bool
-	// lacksRoute marks a failure with a missing route. unknownAt is the time of such a failure that followed, and was removed.
-	lacksRoute bool
-	unknownAt  time.Time
+	// lacksRoute marks a failure with a missing route. precedesMissingRoute is true if such a failure followed, and was removed.
+	lacksRoute, precedesMissingRoute bool
 	// deliveredAt is when the relay was serving a sample that got a batch in time, or zero.
 	deliveredAt time.Time
 	// failure is nil for a sample without downtime.
@@ -72,10 +71,22 @@ func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duratio
 	}
 	index, _ := slices.BinarySearchFunc(*h, observed.at, func(a availability, at time.Time) int { return a.at.Compare(at) })
 	history := slices.Insert(*h, index, observed)
-	for len(history) > 0 && (history[0].lostShare == 0 || len(history) > maxObservations || observed.at.Sub(history[0].at) > rules.WindowEpochs*epochLength) {
+	for len(history) > 0 {
+		age := observed.at.Sub(history[0].at)
+		if len(history) <= maxObservations && age <= rules.WindowEpochs*epochLength && (history[0].failure != nil || age <= epochLength/3) {
+			break
+		}
 		history = history[1:]
 	}
 	*h = history
+}
+
+// getTail returns the history from its first failure on.
+func (h availabilityHistory) getTail() availabilityHistory {
+	if index := slices.IndexFunc(h, func(observed availability) bool { return observed.failure != nil }); index >= 0 {
+		return h[index:]
+	}
+	return nil
 }
 
 // estimateDowntime counts the faults up to maxClass from start to end. No sample stands for more than a tenth of an epoch.
@@ -98,9 +109,8 @@ func (h availabilityHistory) estimateDowntime(maxClass faultClass, start, end ti
 		}
 		estimate.failedCount, lastIndex = estimate.failedCount+1, index
 		// An outage is known only to have lasted until its last failure.
-		if index+1 < len(h) && (run == 0 || observed.lostShare < 1 || h[index+1].isFailure(maxClass)) {
-			nextAt := subscribercore.GetEarliest(h[index+1].at, observed.unknownAt)
-			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(nextAt, end).Sub(observed.at)), observed.lostShare)
+		if index+1 < len(h) && !observed.precedesMissingRoute && (run == 0 || observed.lostShare < 1 || h[index+1].isFailure(maxClass)) {
+			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(h[index+1].at, end).Sub(observed.at)), observed.lostShare)
 			estimate.total, run = estimate.total+duration, run+duration
 		}
 	}

@@ -63,4 +63,3 @@ func (b *budget) renewBalance(capacity, balance, settledCount float64) {
 
 // addBalance discards what exceeds the capacity.
 func (b *budget) addBalance(count float64) { b.spendMessages(-min(count, b.capacity-b.getBalance())) }
-

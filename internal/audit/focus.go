@@ -12,6 +12,12 @@ import (
 // delivers, is rarely empty, and averages out the bursts in the loss that it counts.
 const briefWindowEpochs = 0.05
 
+// quietBurstMessages gives quiet streams more samples. Only one whose window holds a burst may fail, and it is at most one miss.
+const quietBurstMessages = 1.5
+
+// lateWindowEpochs is the longest window for lateness, unless one message takes longer.
+const lateWindowEpochs = 1.0 / 30
+
 // focus adapts an audit to the kind of downtime that its samples, or another auditor's, have shown. Like a change of
 // rate it only alters exposure, so the evidence stays valid whatever the hint.
 type focus struct {
@@ -21,6 +27,8 @@ type focus struct {
 
 	// Of the failedCount samples with downtime, totalCount did not get their first batch in time, and backupCount aged as a backup link.
 	failedCount, totalCount, backupCount int
+	// failedAt is when the last of them ended.
+	failedAt time.Time
 	// silentCount of them got no frame at all. longestSilence is the longest time for which one lacked a control's frame.
 	silentCount    int
 	longestSilence time.Duration
@@ -40,6 +48,7 @@ func (f *focus) addSample(sample *Sample) {
 	if sample.getDowntimeLoss() == 0 {
 		return
 	}
+	f.failedAt = sample.endedAt
 	if f.failedCount++; sample.delivered.frames == 0 || sample.pairing.isFirstBatchLate {
 		f.totalCount++
 	}
@@ -56,7 +65,7 @@ func (s *sampler) describeFailures(estimate downtime) *apiv1.SamplingHint {
 	f, isAged := &s.suspect.focus, s.index == agedSampler
 	isMostlyDown := estimate.failedCount > minConclusiveCount*(1+estimate.servedCount)
 	return &apiv1.SamplingHint{
-		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0,
+		IsTotal: 2*f.totalCount >= int(s.suspect.countFailed()), IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0,
 		IsMostlyDown: isMostlyDown || s.suspect.isTotallySilent() || s.suspect.countFailed() == s.suspect.sampleCount, IsSilent: 2*f.silentCount > f.failedCount,
 	}
 }
@@ -90,6 +99,13 @@ func (s *sampler) adaptWindow(planned window, epochLength time.Duration) window 
 		planned.expectsFailure = s.hint.GetIsMostlyDown() && s.suspect.policy == &jurorPolicy && s.suspect.budget.capacity < rules.CountingSeatMessages/2
 		planned.isWhole, planned.isExtended = true, duration > planned.duration
 		planned.duration, planned.meanMessages = duration, planned.countMessages(duration)
+		if !s.hint.GetIsMostlyDown() {
+			planned.burstMessages = quietBurstMessages * min(1, planned.meanMessages/rules.AllowedLoss)
+		}
+	} else if planned.isBrief { // It sees only the lateness that includes its first batch, and that may last for no other.
+		messageInterval := scaleDuration(planned.duration, 1/max(1, planned.meanMessages))
+		duration := min(planned.duration, max(scaleDuration(epochLength, lateWindowEpochs), messageInterval))
+		planned.duration, planned.meanMessages = duration, planned.countMessages(duration)
 	}
 	return planned
 }
@@ -108,7 +124,7 @@ func (s *suspect) showsLateness() bool { return 2*s.focus.lateCount > int(s.coun
 func (s *suspect) adaptSamplers(epochLength time.Duration) {
 	for _, current := range []*sampler{&s.samplers[freshSampler], &s.samplers[agedSampler]} {
 		var hint *apiv1.SamplingHint
-		if current.evidence != nil && s.showsOnlyPathFaults() && !s.showsLateness() {
+		if current.evidence != nil && s.showsOnlyDowntime() && !s.showsLateness() {
 			hint = current.describeFailures(downtime{})
 		}
 		current.setHint(hint, epochLength)
@@ -119,10 +135,10 @@ func (s *suspect) adaptSamplers(epochLength time.Duration) {
 // It needs fewer samples than describeFailures, so it only obtains a panel.
 func (s *suspect) showsOnlySilence() bool {
 	return s.focus.silentCount > 0 && s.focus.totalCount == int(s.countFailed()) &&
-		!slices.ContainsFunc(s.samplers[freshSampler].history, func(observed availability) bool { return !observed.deliveredAt.IsZero() })
+		!slices.ContainsFunc(s.samplers[freshSampler].history.getTail(), func(observed availability) bool { return !observed.deliveredAt.IsZero() })
 }
 
 // isTotallySilent is showsOnlySilence for a relay that has failed a fresh sample, and has accepted most of those it failed.
 func (s *suspect) isTotallySilent() bool {
-	return 2*s.focus.silentCount > s.focus.failedCount && len(s.samplers[freshSampler].history) > 0 && s.showsOnlySilence()
+	return 2*s.focus.silentCount > s.focus.failedCount && len(s.samplers[freshSampler].history.getTail()) > 0 && s.showsOnlySilence()
 }

@@ -13,8 +13,9 @@ import (
 const (
 	// maxThresholdSeats caps the power to which several seats raise a juror's thresholds. Four are far beyond P2's bound.
 	maxThresholdSeats = 4
-	// budgetsPerEpoch is the most that a seat with a hint spends. See rules.CountingSeatMessages.
-	budgetsPerEpoch = 1.6
+	// lateOversampling is the inverse of the share of the short windows of lateness that hold a batch, on bursty streams. Those
+	// hold as many more messages, so the misses stay the same for as many more samples.
+	lateOversampling = 1.6
 )
 
 // juryTask samples the accused. It votes guilty on a proof of skips, and unavailable on a count of misses of any kind.
@@ -36,6 +37,9 @@ func newJuryTask(now time.Time, held *seat) *juryTask {
 		countsFrom: countsFrom, countsUntil: countsFrom.Add(epochLength),
 	}
 	hint := held.record.GetSamplingHint()
+	if hint != nil && held.panel.GetSeatMessageBudget() <= rules.LeastCountingSeatMessages { // It could confirm no other loss.
+		hint = &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true, IsSilent: hint.IsSilent, IsAged: hint.IsAged, SparesBackups: hint.SparesBackups, IsLate: hint.IsLate}
+	}
 	if drawnAtMs := held.panel.GetDrawnAtMs(); drawnAtMs != 0 && !hint.GetIsAged() { // Samples observe loss from the draw on.
 		t.countsUntil = subscribercore.GetEarliest(t.countsUntil, time.UnixMilli(drawnAtMs).Add(epochLength))
 	}
@@ -47,7 +51,7 @@ func newJuryTask(now time.Time, held *seat) *juryTask {
 		t.focus.sampler = &t.samplers[agedSampler]
 	}
 	t.focus.sampler.setHint(hint, epochLength)
-	t.focus.messagesPerEpoch = budgetsPerEpoch * t.budget.capacity
+	t.focus.messagesPerEpoch = t.budget.capacity
 	t.voteAt = t.countsUntil
 	return t
 }
@@ -73,9 +77,11 @@ func (t *juryTask) startCount() {
 		current = &t.samplers[freshSampler]
 		t.fitSmallBudget(t.logThreshold, t.juror.config.EpochLength)
 	}
-	observedCount := budgetsPerEpoch * t.budget.capacity / current.meanCost.messages
+	observedCount := t.budget.capacity / current.meanCost.messages
 	if !current.hint.GetIsTotal() {
 		observedCount *= 2
+	} else if current.hint.GetIsLate() {
+		observedCount /= lateOversampling
 	}
 	t.count = newMissCount(unreportedGrowth*rules.AllowedLoss*observedCount, t.countSeats())
 	if current.hint.GetIsMostlyDown() { // Below this rate every failure is a miss, and a total loss takes longer to count.
@@ -91,13 +97,13 @@ func (t *juryTask) listMisses() []countedFailure {
 	})
 }
 
-// selectMisses returns the earliest misses that suffice, or nil. Until isLast it waits for a proof of skips if they are
-// the most, and for enough misses with a route if there is one.
+// selectMisses returns the earliest misses that suffice, or nil. Until isLast it waits for a proof of skips if the case
+// alleges them or they are the most, and for enough misses with a route if there is one.
 func (t *juryTask) selectMisses(misses []countedFailure, isLast bool) []countedFailure {
 	routed := slices.DeleteFunc(slices.Clone(misses), func(miss countedFailure) bool { return miss.lacksRoute })
 	skipped := slices.DeleteFunc(slices.Clone(misses), func(miss countedFailure) bool { return !miss.isSkip })
 	switch neededCount := t.count.neededCount; {
-	case neededCount == 0, len(misses) < neededCount, !isLast && 2*len(skipped) > len(misses):
+	case neededCount == 0, len(misses) < neededCount, !isLast && (t.focus.sampler == nil || 2*len(skipped) > len(misses)):
 		return nil
 	case len(routed) >= neededCount:
 		return routed[:neededCount]
@@ -115,7 +121,9 @@ func (t *juryTask) selectBallot(now time.Time) *apiv1.CastVote {
 		return nil
 	}
 	isSpent := t.count.neededCount > 0 && t.focus.sampler != nil && t.budget.getBalance() < t.focus.sampler.meanCost.messages && !t.hasOpenSamples()
-	isLast, misses := isSpent || isDue(now, t.getEndTime()), t.listMisses()
+	// The least jury can confirm only a total loss, which a few served samples refute.
+	isRefuted := t.panel.GetSeatMessageBudget() <= rules.LeastCountingSeatMessages && t.focus.sampler != nil && t.sampleCount >= minConclusiveCount && t.countFailed() == 0
+	isLast, misses := isSpent || isRefuted || isDue(now, t.getEndTime()), t.listMisses()
 	if selected := t.selectMisses(misses, isLast); selected != nil {
 		return t.awaitAnnouncement(now, selected)
 	}

@@ -132,8 +132,13 @@ func TestSentinelFollowsUpItsRecordOfDeclaredLoss(t *testing.T) {
 				return isRecord(body) && !body.GetSubmitSentinelRecord().GetHasPathFaults()
 			}).GetSubmitSentinelRecord().GetSamples().GetDowntime()
 		}
-		first, second := getPeriod(), getPeriod()
-		require.NotNil(t, second, "seed %d", seed)
-		require.True(t, court.FollowsConfirmation(second, first, testEpochLength), "seed %d: %v, %v", seed, first, second)
+		var confirmations []*apiv1.DowntimePeriod
+		for period := getPeriod(); ; period = getPeriod() {
+			require.NotNil(t, period, "seed %d: %v", seed, confirmations)
+			if court.ExceedsExcusedOutages(confirmations, period, testEpochLength) {
+				break
+			}
+			confirmations = append(confirmations, period)
+		}
 	}
 }

@@ -55,7 +55,7 @@ func TestSmallSeatEjectsARefusingRelayOfAFastStreamDespiteFailedLookups(t *testi
 		requireRateBound(t, maxMissRate, 100, func(seed int) bool {
 			model := newBriefSampleModel(modelRelay{}, seed)
 			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
-			return !model.runCase(newJuryCase(totalHint, 250))
+			return !model.runCase(newJuryCase(totalHint, 400))
 		})
 	}
 }

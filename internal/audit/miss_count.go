@@ -46,10 +46,10 @@ func newMissCount(lossCount, seatCount float64) missCount {
 // addSample takes an ended sample, and a uniform random number in (0, 1]. The measure depends only on the kind of sample.
 func (c *missCount) addSample(sample *Sample, uniform float64) {
 	measures := []measure{measureAnchored, measureOpening}
-	if sample.window.isBrief {
+	if sample.window.isBrief || sample.sampler.hint.GetIsLate() {
 		measures = []measure{measureOpening}
 	} else if sample.sampler.hint != nil {
-		measures = []measure{measureMatched}
+		measures = []measure{measureAnchored}
 	}
 	var lostCount float64
 	for _, selected := range measures {

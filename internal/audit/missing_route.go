@@ -5,7 +5,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // A sample without a route may show a fault of the auditor. It supports an accusation and a suspension.
@@ -49,8 +48,7 @@ func (h availabilityHistory) excludeMissingRoutes() (routed availabilityHistory)
 		if !observed.lacksRoute {
 			routed = append(routed, observed)
 		} else if len(routed) > 0 {
-			previous := &routed[len(routed)-1]
-			previous.unknownAt = subscribercore.GetEarliest(previous.unknownAt, observed.at)
+			routed[len(routed)-1].precedesMissingRoute = true
 		}
 	}
 	return routed

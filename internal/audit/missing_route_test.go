@@ -95,7 +95,7 @@ func TestAccusationOfAMissingRouteHasNoPeriod(t *testing.T) {
 }
 
 func TestFailedLookupsShieldNoRefusingRelay(t *testing.T) {
-	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, 2 * rules.CountingSeatMessages: 0.7} {
+	for seatMessages, dialFailureRate := range map[uint32]float64{480: 0.2, 960: 0.5, 2240: 0.7} {
 		requireRateBound(t, 0.01, 50, func(seed int) bool {
 			model := newAuditModel(newPositions(1, modelRelay{}), seed)
 			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5

@@ -57,7 +57,7 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 		p.positions = event.Positions
 		p.scheduleBackground(now)
 	case ForwardingFailed:
-		p.startCheck(now, protocol.RelayID(event.Receipt.GetRelayId()))
+		p.startCheck(now, protocol.RelayID(event.Receipt.GetRelayId()), event.Receipt.GetUnavailable())
 	case LossReported:
 		p.applyLossReport(now, event)
 	case ProbeEnded:
@@ -68,7 +68,7 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 		delete(p.unroutedSamples, event.Relay)
 		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
 		if float64(event.Receipt.GetMissedCount()) > rules.AllowedLoss*float64(event.Receipt.GetReceivedCount()) {
-			p.startCheck(now, event.Relay)
+			p.startCheck(now, event.Relay, false)
 		}
 	}
 	return p.actions
@@ -103,7 +103,7 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 	case !p.admitReporter(now, report.Receipt, funds):
 	case !report.HasSentinel:
 		p.budget.spendAvailable(1)
-		p.startCheck(now, protocol.RelayID(report.Receipt.GetRelayId()))
+		p.startCheck(now, protocol.RelayID(report.Receipt.GetRelayId()), report.Receipt.GetUnavailable())
 	case p.forwarding.getBalance() > 0: // A small network's budget may hold less than one report.
 		p.forwarding.spendMessages(forwardedReportMessages)
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
@@ -112,16 +112,29 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 
 // startCheck pays what the budget has toward a first stage, and runs the stage with the probability that this part pays
 // for. Peers whose budgets are too small for a check thus take turns, and no number of complaints causes a debt.
-func (p *Peer) startCheck(now time.Time, relay protocol.RelayID) {
+//
+// An outage may be a restart, or affect few subscribers, or recur. Its check therefore waits until a restart has ended, and then
+// takes many brief samples slowly.
+func (p *Peer) startCheck(now time.Time, relay protocol.RelayID, isOutage bool) {
 	audited, stageMessages := p.suspects[relay], firstStageMessages
-	if audited != nil {
-		stageMessages *= audited.rateScale
+	if isOutage {
+		stageMessages = laterStageMessages
 	}
-	if relay == p.config.Self || p.config.Random.Float64() >= p.budget.spendAvailable(stageMessages) {
+	if audited != nil {
+		stageMessages = min(stageMessages*audited.rateScale, audited.budget.capacity-audited.budget.getBalance())
+	}
+	if relay == p.config.Self || stageMessages <= 0 || p.config.Random.Float64() >= p.budget.spendAvailable(stageMessages) {
 		return
 	}
 	if audited == nil {
 		audited = p.addSuspect(now, relay, p.policy, &budget{capacity: laterStageMessages})
+	}
+	if audited.countFailed() == 0 && isOutage != audited.checksOutage {
+		var hint *apiv1.SamplingHint
+		if audited.checksOutage, audited.pausedUntil = isOutage, (time.Time{}); isOutage {
+			hint, audited.pausedUntil = &apiv1.SamplingHint{IsTotal: true}, now.Add(rules.GetExcusedRestart(p.config.EpochLength))
+		}
+		audited.samplers[freshSampler].setHint(hint, p.config.EpochLength)
 	}
 	audited.suspectedAt = now
 	audited.budget.addBalance(stageMessages)
@@ -129,7 +142,13 @@ func (p *Peer) startCheck(now time.Time, relay protocol.RelayID) {
 }
 
 // scaleCheck gives a check as many samples of fast streams as of slow ones. It pays the difference as startCheck does.
+// It ends the check of a relay that already has a jury.
 func (p *Peer) scaleCheck(now time.Time, audited *suspect) {
+	if audited.target.GetHasJury() { // A further flag would change nothing.
+		p.budget.spendMessages(-max(0, audited.budget.getBalance()))
+		p.removeSuspect(audited)
+		return
+	}
 	factor := audited.getCostFactor()
 	if factor <= audited.rateScale {
 		return

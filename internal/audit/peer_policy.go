@@ -5,7 +5,7 @@ import "github.com/streamjury/streamjury/internal/protocol/rules"
 // A flag is no evidence: it needs only what passes a screening, from one more failed sample. A check is slow enough
 // that one burst of the allowed loss rarely fails that many. journal/peer-checks.md has the ablations.
 var peerPolicy = policy{
-	logThreshold: screeningPolicy.logThreshold, minFailures: flagFailureCount, baseRate: 1600, ticketCount: flagFailureCount,
+	logThreshold: screeningPolicy.logThreshold, minFailures: flagFailureCount, pathScore: 2, baseRate: 1600, ticketCount: flagFailureCount,
 	watchedShare: 0.0002, unwatchedShare: 0.003, backgroundShare: 0.05,
 }
 
@@ -15,5 +15,7 @@ const (
 	firstStageMessages = 2 / rules.EjectedLoss
 	// laterStageMessages follows each failed sample, and shows as many lost messages as a flag needs.
 	laterStageMessages = flagFailureCount * firstStageMessages
-	maxCheckMessages   = flagFailureCount * laterStageMessages
+	// outageCheckRate spreads such a stage over a third of an epoch.
+	outageCheckRate  = 3 * laterStageMessages
+	maxCheckMessages = flagFailureCount * laterStageMessages
 )

@@ -49,6 +49,8 @@ type policy struct {
 	// A proof needs an e-value of exp(logThreshold), from at least minFailures samples.
 	logThreshold float64
 	minFailures  uint32
+	// pathScore is the log likelihood ratio from which a peer or sentinel alleges path faults.
+	pathScore float64
 
 	// baseRate is a fixed sampling rate, and 0 for one that follows suspicion. It is in audit messages per epoch, or for a
 	// seat in budgets per duration.
@@ -68,6 +70,6 @@ type policy struct {
 const forwardingShare = 0.001
 
 var sentinelPolicy = policy{
-	logThreshold: math.Log(rules.RecordThreshold), ticketCount: 1,
+	logThreshold: math.Log(rules.RecordThreshold), pathScore: 7, ticketCount: 1,
 	backgroundShare: 0.02,
 }

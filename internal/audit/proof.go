@@ -21,7 +21,7 @@ func (s *suspect) findProof(now time.Time, firstClass faultClass, logThreshold f
 	for class := firstClass; class < classCount; class++ {
 		for index := range s.samplers {
 			current := &s.samplers[index]
-			if current.evidence == nil || class != classRelay && len(current.history) == 0 {
+			if current.evidence == nil {
 				continue
 			}
 			found := proof{class: class, sampler: current, logValue: current.evidence.getLogValue(class, &s.allowances)}
@@ -30,14 +30,19 @@ func (s *suspect) findProof(now time.Time, firstClass faultClass, logThreshold f
 			} else if class == classRelay {
 				return found, true
 			}
-			start := slices.MaxFunc([]time.Time{current.evidence.restartedAt[class], current.history.getEpisodeStart(epochLength)}, time.Time.Compare)
-			found.downtime = current.history.estimateDowntime(class, start, now, epochLength)
+			found.downtime = current.estimateEpisode(now, class, epochLength)
 			if found.downtime.failedCount > 0 {
 				return found, true
 			}
 		}
 	}
 	return proof{}, false
+}
+
+// estimateEpisode covers the recent failures up to class that no accusation has used. The sampler must have evidence.
+func (s *sampler) estimateEpisode(now time.Time, class faultClass, epochLength time.Duration) downtime {
+	start := slices.MaxFunc([]time.Time{s.evidence.restartedAt[class], s.history.getEpisodeStart(epochLength)}, time.Time.Compare)
+	return s.history.estimateDowntime(class, start, now, epochLength)
 }
 
 // summarizeSamples describes the audit for the ledger. found may be the zero proof.

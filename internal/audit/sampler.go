@@ -50,6 +50,8 @@ type window struct {
 	expectsFailure bool
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
+	// burstMessages is what a whole window holds beyond its mean, if it is not empty.
+	burstMessages float64
 	// ageingMessages is the most that the window's age may cost on average.
 	ageingMessages float64
 	// reportedExposure, when set, is the relative exposure that the stream's loss reports earn.
@@ -68,8 +70,8 @@ func (w window) getRelativeExposure() float64 {
 	if w.reportedExposure > 0 {
 		return w.reportedExposure
 	}
-	if w.isWhole { // Its stream is drawn in proportion to its deliveries, so each failure weighs the same.
-		return max(rules.AllowedLoss, w.meanMessages)
+	if w.isWhole { // Its stream is drawn in proportion to its deliveries, so each failure weighs about the same.
+		return max(rules.AllowedLoss, w.meanMessages+w.burstMessages)
 	}
 	return math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
 }

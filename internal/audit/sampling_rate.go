@@ -8,55 +8,73 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// journal/sentinel-scores.md has the ablations of these numbers.
+// journal/time-to-ejection.md has the ablations of these numbers.
 const (
-	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 350 of them,
-	// and a third more is proof, which takes about rapidEpochs.
-	maxRapidMessages = 35_000.0
-	rapidEpochs      = 0.3
+	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 450 of them,
+	// and a third more is proof, which takes about rapidEpochs. A proof keeps its rate for up to twice that.
+	maxRapidMessages = 45_000.0
+	rapidEpochs      = 0.25
 
 	// budgetedSampleMessages is the cost of a sample up to which the rates and budgets need no scaling.
 	budgetedSampleMessages = firstStageMessages / 2
 
-	// failuresPerEpoch is twice what a proof needs, and leaves few gaps in the estimate of a long outage.
-	failuresPerEpoch = 40.0
-	// declaredRateFactor shortens the interval of a record of declared loss, which lengthens its follow-up window.
-	declaredRateFactor = 2.5
-	// provedRateFactor slows the samples of downtime that is already proved.
-	provedRateFactor = 0.15
+	// These are a sentinel's samples per epoch of a relay with only downtime. Path faults need an accusation, and then only an
+	// estimate for the claims. Declared loss needs a proof. In a total silence every sample fails.
+	accusingSampleCount, estimatingSampleCount, provingSampleCount, silenceSampleCount = 300.0, 120.0, 800.0, 40.0
+
 	// lowFill is the part of the budget that speed may not spend.
-	lowFill = 0.25
+	lowFill = 0.2
 	// surplusFill is the level above which the budget would soon discard its refill.
 	surplusFill = 0.9
-	// The search slows down when the budget has less than searchMessages for each relay.
+	// The search yields to proofs and juries: it needs a score that is higher by up to scarcityScore as the budget empties, and
+	// more when that has less than searchMessages for each relay.
+	scarcityScore  = 2
 	searchMessages = 50
+	// steadyScoreOffset keeps single reports from buying samples. A steady loss soon causes many.
+	steadyScoreOffset = 1.5
 )
 
 // getRate returns a sampler's rate in the policy's unit.
-func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (rate float64) {
-	if s.policy.baseRate == 0 && (s.isTotallySilent() || s.focus.isLatestSilent && s.countFailed() == 0) {
-		// Every sample fails, and only a jury can eject for that. More of them would take the other relays' budget.
+func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) float64 {
+	switch {
+	case s.policy.baseRate == 0:
+		return s.getSentinelRate(now, index, epochLength)
+	case index != freshSampler:
+		return 0
+	case s.checksOutage:
+		return outageCheckRate
+	case s.smallBudget != nil: // A failed sample proves more at a lower rate, so the budget lasts for the whole duration.
+		return cmp.Or(s.getPacedRate(now, epochLength), 1)
+	}
+	return max(s.policy.baseRate*math.Sqrt(s.budget.getFill()), s.getPacedRate(now, epochLength))
+}
+
+// getSentinelRate follows the scores, unless the relay shows only downtime. It then takes the samples that the next step needs.
+// It keeps that rate for half an epoch after a failure, because downtime may be periodic.
+func (s *suspect) getSentinelRate(now time.Time, index int, epochLength time.Duration) float64 {
+	current, sampleCount := &s.samplers[index], accusingSampleCount
+	switch {
+	case s.isTotallySilent() || s.focus.isLatestSilent && s.countFailed() == 0:
 		if index != freshSampler {
 			return 0
 		}
-		return failuresPerEpoch * s.samplers[index].meanCost.messages
+		return silenceSampleCount * current.meanCost.messages
+	case s.countFailed() < 2 || !s.showsOnlyDowntime():
+		return s.getScoreRate(now, index, epochLength)
+	case now.Before(s.provedUntil), now.Sub(s.accusedAt[classPath]) < rules.WindowEpochs*epochLength && s.showsOnlyPathFaults():
+		sampleCount = estimatingSampleCount
+	case 2*s.failedCounts[classDeclared] > s.countFailed():
+		sampleCount = provingSampleCount
 	}
-	switch {
-	case s.policy.baseRate == 0:
-		rate = s.getScoreRate(now, index, epochLength)
-	case index != freshSampler:
-	case s.smallBudget != nil: // A failed sample proves more at a lower rate, so the budget lasts for the whole duration.
-		rate = cmp.Or(s.getPacedRate(now, epochLength), 1)
-	default:
-		rate = max(s.policy.baseRate*math.Sqrt(s.budget.getFill()), s.getPacedRate(now, epochLength))
+	maxRate, minShare := sampleCount*current.meanCost.messages, 0.0
+	if index == freshSampler && current.evidence != nil && now.Sub(s.focus.failedAt) < epochLength/2 {
+		minShare = s.getAffordableShare()
 	}
-	if now.Before(s.provedUntil) {
-		rate *= provedRateFactor
-	} else if s.policy.baseRate == 0 && index == freshSampler && 2*s.failedCounts[classDeclared] > max(s.countFailed(), 2*minConclusiveCount) {
-		rate *= declaredRateFactor
-	}
-	return rate
+	return min(maxRate, max(minShare*maxRate, s.getScoreRate(now, index, epochLength)))
 }
+
+// getAffordableShare slows the proofs that a nearly empty budget cannot pay.
+func (s *suspect) getAffordableShare() float64 { return math.Sqrt(min(1, s.budget.getFill()/lowFill)) }
 
 // getCostFactor returns how many times as much a fresh sample costs as the one for which rates and budgets were chosen.
 func (s *suspect) getCostFactor() float64 {
@@ -74,26 +92,37 @@ func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Durati
 	savings := fill * s.budget.capacity
 	// An aged sample needs a score that is higher in proportion to its cost. So does a low budget, which makes many honest
 	// suspects yield to those whose samples fail.
-	price := math.Exp(convictionScore) * s.samplers[min(index, agedSampler)].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, searchMessages*float64(s.population.relayCount)/savings)
+	price := math.Exp(convictionScore) * s.samplers[min(index, agedSampler)].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(math.Exp(scarcityScore*(1-fill)), searchMessages*float64(s.population.relayCount)/savings)
 	if index == longSampler { // The reports about a poor link are spread over all of its streams.
 		price /= 4 * s.reportConcentration * s.reportConcentration
 	}
 	// Samples prove little until the loss is well above an allowance, so no audit spends the savings in under half an epoch.
-	return min(s.getCostFactor()*convictionRate*math.Sqrt(min(1, fill/lowFill/2)), 2*savings) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
+	return min(s.getCostFactor()*convictionRate*s.getAffordableShare(), 2*savings) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
 }
 
 func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) float64 {
 	lossScore := convictionScore * math.Sqrt(s.losses[index].getRate(now, 1, epochLength)/convictionLoss)
-	return max(s.scores[index].steady, s.scores[index].confined, lossScore)
+	steady := s.scores[index].steady
+	if index == freshSampler {
+		steady -= steadyScoreOffset
+	}
+	return max(steady, s.scores[index].confined, lossScore)
 }
 
-// getRapidRate spends on speed only what a slow conviction of every recent suspect would leave, and one that
-// takes the whole window of P3.
+// getRapidRate divides, among the relays that have recently earned rapid samples, what the budget could spare when this one
+// did. The allowance is charged at a proof's highest exposure, so a rate that fell with the budget would waste the first samples.
 func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
 	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity, s.budget.getFill()
-	// Reports alone earn the full rate only from a full budget.
-	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
-	reserve := max(lowFill, rules.WindowEpochs*convictionRate/capacity, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
-	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, capacity/rapidEpochs)
-	return max(0, rate*level*min(1, (fill-reserve)/lowFill)-convictionRate)
+	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore))
+	if isPlanned := now.Sub(s.rapidSince) < scaleDuration(epochLength, 2*rapidEpochs); !isPlanned {
+		// The rest pays for a slow conviction of every recent suspect, and for one that takes the whole window of P3.
+		reserve := max(lowFill*capacity, rules.WindowEpochs*convictionRate, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2)
+		if s.spareMessages = max(0, fill*capacity-reserve); level == 1 {
+			s.rapidSince = now
+			s.population.rapidProofs.addEvents(now, 1, rapidEpochs, epochLength)
+		}
+	}
+	proofCount := max(1, rapidEpochs*s.population.rapidProofs.getRate(now, rapidEpochs, epochLength))
+	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, s.spareMessages/proofCount/rapidEpochs)
+	return max(0, rate*level-convictionRate)
 }

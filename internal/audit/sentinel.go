@@ -36,6 +36,7 @@ const complaintMessages = 30
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
 	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, complaintMessages), epochs: map[protocol.Epoch]*epochRecord{}}
 	sentinel.sponsor, sentinel.judgeSample, sentinel.budget.isPrepaid = sponsor, sentinel.recordSample, true
+	sentinel.fitBudget = sentinel.weighReports
 	return sentinel
 }
 

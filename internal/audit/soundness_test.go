@@ -2,7 +2,6 @@ package audit
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -205,10 +204,9 @@ func TestSentinelEjectsNoRelayForPermittedFaults(t *testing.T) {
 				return false
 			}
 			period := record.GetSamples().GetDowntime()
+			isEjecting := period == nil || court.ExceedsExcusedOutages(confirmations, period, testEpochLength)
 			confirmations = append(confirmations, period)
-			return period == nil || slices.ContainsFunc(confirmations, func(confirmed *apiv1.DowntimePeriod) bool {
-				return court.FollowsConfirmation(period, confirmed, testEpochLength)
-			})
+			return isEjecting
 		}) != nil
 	})
 }

@@ -48,6 +48,12 @@ type suspect struct {
 	pausedUntil time.Time
 	provedUntil time.Time
 	accusedAt   [classCount]time.Time
+	// checksOutage is true for a peer's check of an outage report.
+	checksOutage bool
+	// wasMostlyDown is the hint of the last accusation.
+	wasMostlyDown bool
+	// records are the periods of the sentinel's recent records of declared loss.
+	records []*apiv1.DowntimePeriod
 	// stalledAt is set while a seat waits for the ledger. It then opens no sample, and its audit does not end.
 	stalledAt time.Time
 
@@ -146,6 +152,11 @@ func (s *suspect) countFailed() uint32 {
 // showsOnlyPathFaults reports whether the other faults are as few, beside them, as the allowed loss beside the ejected.
 func (s *suspect) showsOnlyPathFaults() bool {
 	return float64(s.failedCounts[classPath]) > (1-rules.AllowedLoss/rules.EjectedLoss)*float64(s.countFailed())
+}
+
+// showsOnlyDowntime is showsOnlyPathFaults for declared loss too.
+func (s *suspect) showsOnlyDowntime() bool {
+	return float64(s.failedCounts[classRelay]) < rules.AllowedLoss/rules.EjectedLoss*float64(s.countFailed())
 }
 
 // updateRates sets each sampler's rate, and returns their sum in samples per second.

@@ -49,11 +49,16 @@ type suspicion struct {
 	// reportCounts is keyed by the IDs of the relay's streams. reportConcentration is the probability that two reports name the same one.
 	reportCounts        map[uint32]float64
 	reportConcentration float64
+	// unweighedReports are the stream IDs of outage reports that await the target.
+	unweighedReports []uint32
 	// scores and losses are indexed by sampler. Rapid samples share those of fresh ones.
 	scores [rapidSampler]lossScores
 	// losses estimate the allowances lost per epoch. Only time lowers them, so they hold the sampling rate between the
 	// periods of an intermittent loss.
 	losses [rapidSampler]decayingRate
+	// spareMessages is what the budget could spare at rapidSince, when the relay last earned the full rate of rapid samples.
+	spareMessages float64
+	rapidSince    time.Time
 	// hasPartialLoss is true if the last sample with a skip also got a batch.
 	hasPartialLoss bool
 }
@@ -68,7 +73,9 @@ type population struct {
 	reports, suspects decayingRate
 	// outageReports counts those of reports that allege an outage.
 	outageReports decayingRate
-	relayCount    int
+	// rapidProofs counts the relays that earn the full rate of rapid samples.
+	rapidProofs decayingRate
+	relayCount  int
 }
 
 // addComplaint takes a report. It counts against the relay's usual rate, which a poor link or its own liars raise, and
@@ -149,12 +156,16 @@ func (s *suspect) addSampleScore(sample *Sample) {
 		} else { // An aged sample must be open before an intermittent loss returns.
 			clearedShare *= min(1, agedClearingRate/sample.sampler.samplesPerS/epochLength.Seconds())
 		}
-		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+lostShare-clearedShare))
+		rise := lostShare
+		if sample.getDowntimeLoss() > 0 { // An honest link's loss is rarely of that kind.
+			rise *= failureScore
+		}
+		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+rise-clearedShare))
 		if index == longSampler && lostShare > rules.EjectedLoss { // One long run is as significant as many skips.
 			scores.steady += failureScore * lostCount
 		}
-		if lostCount > 0 {
-			s.addLoss(sample.endedAt, index, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries), epochLength)
+		if lostCount > 0 { // The steady score follows the loss of single batches.
+			s.addLoss(sample.endedAt, index, lostShare*min(1, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries)), epochLength)
 		}
 	}
 	if sample.skipCount > 0 {

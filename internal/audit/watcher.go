@@ -2,6 +2,7 @@ package audit
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	repeaterFill = 0.5
 	// maxBackgroundCapacity, for each position, is the most of a budget from which background audits take their share.
 	maxBackgroundCapacity = 200
+	// soleVictimShare of a relay's deliveries leaves the ejected loss so few victims that colluders may discard all other reports.
+	soleVictimShare = 0.03
 	// accusationEpochs is the least time between two accusations of one class: the voting period of a jury on a record.
 	accusationEpochs = 0.25
 )
@@ -107,6 +110,23 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage b
 	w.scheduleSuspect(now, audited)
 }
 
+// weighReports lets the report of a subscriber that gets a large share of the relay's deliveries start a search by itself, because a
+// loss of a tenth may have no other victim. It needs the relay's streams.
+func (w *watcher) weighReports(now time.Time, audited *suspect) {
+	if audited.target == nil || len(audited.unweighedReports) == 0 {
+		return
+	}
+	for _, stream := range audited.streams {
+		if slices.Contains(audited.unweighedReports, stream.GetStreamId()) {
+			share := float64(stream.GetMessagesPerEpoch()) / max(1, audited.deliveries)
+			confined := &audited.scores[freshSampler].confined
+			*confined = max(*confined, min(maxSearchScore, maxSearchScore+math.Log(share/soleVictimShare)*3/2))
+		}
+	}
+	audited.unweighedReports = nil
+	w.scheduleSuspect(now, audited)
+}
+
 // ensureSuspect gives a new suspect one sample. The score of a few reports may buy none on a fast stream.
 func (w *watcher) ensureSuspect(now time.Time, relay protocol.RelayID) *suspect {
 	audited := w.suspects[relay]
@@ -123,6 +143,10 @@ func (w *watcher) addReport(now time.Time, receipt *apiv1.Receipt) {
 	relay := protocol.RelayID(receipt.GetRelayId())
 	w.addComplaint(now, relay, receipt.GetUnavailable())
 	if audited := w.suspects[relay]; audited != nil {
+		if receipt.GetUnavailable() && len(audited.unweighedReports) < maxQueuedSamples {
+			audited.unweighedReports = append(audited.unweighedReports, receipt.GetTicket().GetStreamId())
+			w.weighReports(now, audited)
+		}
 		audited.countReport(receipt.GetTicket().GetStreamId(), w.config.EpochLength)
 		w.refreshTarget(now, audited, now.Add(-2*getRefreshInterval(w.config.EpochLength)))
 	}

@@ -74,7 +74,7 @@ reached their deadline. No run ejected an honest relay.
 | `honest-outages` | | 0.73%, 0.71% |
 
 The first table, with [counting juries](../counting-jury.md), has 522 outcomes. Rules 3 have 532 with the same seed.
-`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which [leave a follow-up jury little time](short-epochs-hide-partial-downtime.md).
+`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which [leave a follow-up jury little time](fixed/short-epochs-hide-partial-downtime.md).
 
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
 [confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried.

@@ -185,7 +185,7 @@ func (c *rules4) settleReservation(ended *apiv1.Panel) {
 	seatBudget := uint64(ended.SeatMessageBudget)
 	var claims []uint64
 	for _, vote := range ended.Votes {
-		claims = append(claims, slices.Repeat([]uint64{uint64(vote.Ballot.Samples.GetMessageCount() / vote.SeatCount)}, int(vote.SeatCount))...)
+		claims = append(claims, slices.Repeat([]uint64{c.getSeatClaim(ended, vote)}, int(vote.SeatCount))...)
 	}
 	missingClaim, maxClaim := seatBudget, seatBudget
 	if slices.Sort(claims); len(claims) > 0 {

@@ -56,6 +56,9 @@ func NeedsFlag(record *apiv1.Case, flaggerID protocol.RelayID) bool {
 	return !isConfirmed && !record.GetIsConfirmed() && !hasEvidence(record) && findFlag(record, flaggerID) == nil
 }
 
+// HasJury reports whether the case's current panel is a jury. record may be nil.
+func HasJury(record *apiv1.Case) bool { return isJury(GetCurrentPanel(record)) }
+
 // IsEjection reports whether verdict removes the accused from the network.
 func IsEjection(verdict apiv1.Verdict) bool {
 	return verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED

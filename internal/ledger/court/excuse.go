@@ -28,6 +28,8 @@ func GetDowntimeWindow(rulesVersion uint32, epochLength time.Duration) time.Dura
 	window := rules.WindowEpochs * epochLength
 	if rulesVersion < 3 {
 		return window
+	} else if rulesVersion >= 4 {
+		return rules.ConfirmationEpochs * epochLength
 	}
 	return max(window, rules.GetExcusedOutage(epochLength)+2*rules.GetExcusedRestart(epochLength))
 }

@@ -48,6 +48,8 @@ type RelayStanding struct {
 	// DepositLimit is what the relay's flags may lock in all under rules 2.
 	DepositLimit protocol.Amount
 	Service      Service
+	// MayBeStopped is true for a relay that has been absent for longer than a restart, until substitutes take its positions.
+	MayBeStopped bool
 	// IsDormant is true, under rules 3, for a suspended or leaving relay whose absence no verdict can add anything to.
 	IsDormant bool
 	// ResumeRound is the round from which a keepalive ends the relay's suspension.

@@ -50,6 +50,7 @@ func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 		openCase.IsInterrupted = true
 	}
 	c.applyPathFaults(openCase)
+	c.reviseTotalLoss(openCase)
 	panel := GetCurrentPanel(openCase)
 	record := selectRecord(openCase).GetRecord()
 	if record == nil || !hasLivePanel(openCase) {
@@ -58,6 +59,20 @@ func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 	isEjecting := record.Charge == apiv1.Charge_CHARGE_DROPPING || c.repeatsConfirmation(openCase, record.Samples.Downtime)
 	if (isEjecting || !isJury(panel)) && c.supersedesPanel(record, panel) {
 		c.enqueueCase(openCase, panel.Kind)
+	}
+}
+
+// reviseTotalLoss follows a sentinel that no longer alleges a total loss. It replaces a first jury with the least budget.
+func (c *rules4) reviseTotalLoss(openCase *apiv1.Case) {
+	index := slices.IndexFunc(openCase.SentinelEvidence, func(evidence *apiv1.SentinelEvidence) bool {
+		return evidence.FiledAtMs == int64(c.now) && evidence.Record.HasPathFaults && !evidence.Record.Samples.GetHint().GetIsMostlyDown()
+	})
+	if index < 0 || !openCase.SamplingHint.GetIsMostlyDown() {
+		return
+	}
+	openCase.SamplingHint = openCase.SentinelEvidence[index].Record.Samples.Hint.CloneVT()
+	if panel := GetCurrentPanel(openCase); hasLivePanel(openCase) && panel.Kind == firstJury && panel.SeatMessageBudget == rules.LeastCountingSeatMessages {
+		c.redrawPanel(openCase)
 	}
 }
 
@@ -70,8 +85,12 @@ func (c *rules4) noteQueued(waiting *apiv1.Case) {
 		return
 	}
 	waiting.IsConfirmed = true
-	if hint := selectCommonHint(panel); hint != nil && tally.countDowntime() > tally.Guilty && len(waiting.SentinelEvidence) == 0 {
+	switch hint := selectCommonHint(panel); {
+	case len(waiting.SentinelEvidence) > 0:
+	case hint != nil && tally.countDowntime() > tally.Guilty:
 		waiting.SamplingHint = hint
+	case !isJury(panel): // An earlier screening may have seen only a restart.
+		waiting.SamplingHint = nil
 	}
 }
 
@@ -115,6 +134,22 @@ func isConfirmedRecord(record *apiv1.Case, evidence *apiv1.SentinelEvidence) boo
 	return record.RulesVersion >= 4 && slices.ContainsFunc(record.Panels, func(panel *apiv1.Panel) bool {
 		return panel.Downtime != nil && evidence.EqualVT(panel.Record)
 	})
+}
+
+// awaitsRecord reports whether only a sentinel's records have confirmed a case. The next costs less than a follow-up jury.
+func awaitsRecord(waiting *apiv1.Case) bool {
+	return waiting.NextPanelKind == followUpJury && selectRecord(waiting) == nil &&
+		!slices.ContainsFunc(waiting.Panels, func(panel *apiv1.Panel) bool { return panel.Task == taskSample && panel.Downtime != nil }) &&
+		!slices.ContainsFunc(waiting.SentinelEvidence, func(evidence *apiv1.SentinelEvidence) bool { return evidence.Record.HasPathFaults })
+}
+
+// closeUnrepeatedCases ends the cases that have awaited a record until the end of their follow-up window.
+func (c *rules4) closeUnrepeatedCases() {
+	for _, waiting := range selectCases(c.activeCases, awaitsRecord) {
+		if window := c.getFollowUpWindow(waiting); int64(c.now) > max(window.FromMs, window.UntilMs) {
+			c.closeCase(waiting, apiv1.Verdict_VERDICT_UNPAID)
+		}
+	}
 }
 
 // NewRestartAnnouncement returns what an accused submits when its process starts, or nil if no panel of record needs that.

@@ -9,16 +9,24 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-// maxJuryPercent of the bucket is the most that one counting jury reserves, so that a small network can pay for its follow-up.
-const maxJuryPercent = 30
-
-// While the bucket holds ampleJuryCount juries of twice the usual budget, a jury gets that. Its confirmation is then
-// shorter, and leaves a longer follow-up window.
-const ampleJuryCount = 8
+const (
+	// maxJuryPercent of the pool's capacity is the most that one counting jury may spend, so that a small network can pay for its follow-up.
+	maxJuryPercent = 60
+	// maxCountingSeatMessages buys about twelve misses. More would hardly shorten a jury.
+	maxCountingSeatMessages = 1500
+	// sentinelReserve is the part of the pool that first juries on sentinels' accusations leave.
+	sentinelReserve = wholeBucket / 3
+	// prepaidPercent of its budget is what a counting jury reserves at its draw, and about what it spends on a dropper.
+	prepaidPercent = 30
+	// instalmentsPerEpoch is the number of parts in which it reserves the rest.
+	instalmentsPerEpoch = 20
+)
 
 func (c *rules4) advanceCases() {
 	c.advancePool()
+	c.reserveInstalments()
 	c.endOverdueCases()
+	c.closeUnrepeatedCases()
 	if len(c.pools) > 0 {
 		c.admitTotalLosses()
 		c.admitCases()
@@ -60,8 +68,10 @@ func (c *rules4) getCountingStartMs(waiting *apiv1.Case) int64 {
 	if waiting.SamplingHint.GetIsAged() {
 		return int64(c.now.Add(rules.GetSampleAge(c.epochLength)))
 	}
-	if waiting.SamplingHint.GetIsSilent() && waiting.FollowUpAtMs != 0 { // A silent sample fails once a heartbeat is due.
+	if hint := waiting.SamplingHint; waiting.FollowUpAtMs != 0 && hint.GetIsMostlyDown() && hint.IsSilent { // A silent sample fails once a heartbeat is due.
 		return int64(c.now.Add(c.epochLength / 20))
+	} else if waiting.FollowUpAtMs != 0 && !hint.GetIsMostlyDown() && !hint.GetIsLate() { // That may be after its first batch.
+		return int64(c.now.Add(c.epochLength / 10))
 	}
 	return int64(c.now)
 }
@@ -80,24 +90,86 @@ func (c *rules4) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 	if request.kind == followUpJury || request.kind == firstJury && (waiting.SamplingHint != nil || waiting.Charge == apiv1.Charge_CHARGE_UNAVAILABLE) {
 		request.isCounting, request.seatMessages = true, countingMessages
 	}
-	return request, c.getService(waiting.AccusedId) == ServiceActive && c.getCountingStartMs(waiting) >= waiting.FollowUpAtMs
+	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(waiting.AccusedId))
+	if accused.MayBeStopped { // Jurors can date that outage only until it loses its streams.
+		request.seatMessages = rules.LeastCountingSeatMessages
+		isDue := c.now.Sub(protocol.Timestamp(GetCurrentPanel(waiting).GetDrawnAtMs())) >= c.epochLength/8
+		return request, request.isCounting && isDue && IsSupported(waiting) && !c.overlapsSharedOutage(waiting)
+	}
+	return request, accused.Service == ServiceActive && c.getCountingStartMs(waiting) >= waiting.FollowUpAtMs && !awaitsRecord(waiting)
 }
 
-// getCountingSeatMessages pays for as many samples of any kind as of brief ones, if the bucket is large enough.
+// getCountingSeatMessages pays for as many misses of any kind as of brief samples, if the pool is large enough. While few cases
+// share the pool it pays for more, which take less time and find more patterns of loss.
 func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
-	count := c.scaleSeatMessages(waiting, rules.CountingSeatMessages)
-	if hint := waiting.SamplingHint; hint != nil && (hint.IsLate || hint.IsAged || !hint.IsTotal) {
-		count = count * 8 / 5 // A control for lateness, ageing or a whole window adds to each sample.
+	var caseCount uint64
+	for _, active := range c.activeCases {
+		if active.SamplingHint != nil {
+			caseCount++
+		}
 	}
-	if c.convertToBillionths(2*count*uint64(c.parameters.JurySize)) <= c.getAvailable(0)/ampleJuryCount {
+	hint, seatCount := waiting.SamplingHint, uint64(c.parameters.JurySize)
+	// Each case's two juries spend about two thirds of one budget. The pool may be a third empty before that lowers the budget.
+	fairShare := min(c.getCapacity(), c.convertToMessages(c.getAvailable(c.getFollowUpReserve()))*3/2) * 3 / 2 / seatCount / max(1, caseCount)
+	count := c.scaleSeatMessages(waiting, min(max(rules.CountingSeatMessages, fairShare), maxCountingSeatMessages))
+	switch {
+	case hint.GetIsMostlyDown(): // Each of its periods fails enough samples.
+		count = c.scaleSeatMessages(waiting, rules.CountingSeatMessages)
+	case hint.GetIsLate(): // Each sample has a control, and many windows are empty.
 		count *= 2
+	case hint != nil && (hint.IsAged || !hint.IsTotal): // Ageing or a whole window adds to each sample.
+		count = count * 8 / 5
 	}
-	count = min(count, c.getCapacity()*maxJuryPercent/100/uint64(c.parameters.JurySize))
-	// An outage that a sentinel calls total may be one period of several, unless it is a silence. A small budget confirms no other.
-	if hint := waiting.SamplingHint; hint.GetIsMostlyDown() && (hint.IsSilent || count < rules.CountingSeatMessages/2) {
+	count = min(count, c.getCapacity()*maxJuryPercent/100/seatCount)
+	// An outage that is alleged to be total may be one period of several, unless it is a silence or only a jury before the
+	// follow-up window dates it. A small budget confirms no other.
+	if hint.GetIsMostlyDown() && (hint.IsSilent || c.precedesWindow(waiting) || count < rules.CountingSeatMessages/2) {
 		return rules.LeastCountingSeatMessages // A sample that gets nothing costs no more on a fast stream.
 	}
 	return max(rules.LeastCountingSeatMessages, count)
+}
+
+// precedesWindow reports whether a follow-up jury that is ordered now would only lengthen the window.
+func (c *rules4) precedesWindow(waiting *apiv1.Case) bool {
+	return waiting.FollowUpAtMs != 0 && c.getCountingStartMs(waiting) < c.getFollowUpWindow(waiting).FromMs
+}
+
+// getPrepaidMessages returns what a panel reserves at its draw. Only a counting jury spends evenly over an epoch, unless it is the least.
+func (c *rules4) getPrepaidMessages(request panelRequest, seatMessages uint64) uint64 {
+	if request.isCounting {
+		seatMessages = max(rules.LeastCountingSeatMessages, seatMessages*prepaidPercent/100)
+	}
+	return (seatMessages + voteMessages) * uint64(c.getSeatCount(request.kind))
+}
+
+// getSeatClaim returns the messages that each seat of vote claims. One that spends evenly over an epoch cannot have spent much
+// more than the part of its budget that had passed.
+func (c *rules4) getSeatClaim(panel *apiv1.Panel, vote *apiv1.Vote) uint64 {
+	claim := uint64(vote.Ballot.Samples.GetMessageCount() / vote.SeatCount)
+	if isFullyReserved := panel.ReservedMessages >= c.getReservation(panel); isFullyReserved {
+		return claim
+	}
+	return min(claim, rules.LeastCountingSeatMessages+uint64(panel.SeatMessageBudget)*uint64(vote.CastAtMs-panel.DrawnAtMs)*3/2/uint64(c.epochLength.Milliseconds()))
+}
+
+// reserveInstalments keeps each jury's reservation ahead of what its seats have spent, and ends one that the pool cannot pay.
+func (c *rules4) reserveInstalments() {
+	for _, active := range selectCases(c.activeCases, func(active *apiv1.Case) bool { return active.Status == apiv1.CaseStatus_CASE_STATUS_VOTING }) {
+		panel, epochMs := GetCurrentPanel(active), uint64(c.epochLength.Milliseconds())
+		seatBudget, instalmentCount := uint64(panel.SeatMessageBudget), 1+uint64(int64(c.now)-panel.DrawnAtMs)*instalmentsPerEpoch/epochMs
+		needed := uint64(CountVotes(panel).Pending)*seatBudget*min(instalmentCount, instalmentsPerEpoch)/instalmentsPerEpoch + uint64(len(panel.Seats))*voteMessages
+		for _, vote := range panel.Votes {
+			needed += uint64(vote.SeatCount) * min(c.getSeatClaim(panel, vote), seatBudget)
+		}
+		switch {
+		case needed <= panel.ReservedMessages:
+		case int64(needed-panel.ReservedMessages) <= c.getBalance():
+			c.reserveMessages(panel, needed-panel.ReservedMessages)
+			c.markChanged(active)
+		default:
+			panel.DeadlineRound = uint64(c.sealedRound)
+		}
+	}
 }
 
 // admitCases orders panels by class, and each class in order: a case that must wait blocks those behind it. Follow-up
@@ -132,8 +204,16 @@ func (c *rules4) admitCases() {
 		if isRunning[request.class] || isBackedWaiting && getRank(request.class) > getRank(classBacked) {
 			reserve = max(reserve, c.getReserve(request.class))
 		}
+		if request.class == classSuspected && request.seatMessages > rules.LeastCountingSeatMessages {
+			// A sentinel's proof of skips costs a fifth of two juries. A relay that a jury has acquitted waits for a surplus.
+			reserve = min(wholeBucket, followUpReserve+sentinelReserve<<min(1, request.countRepeatedSuspicions()))
+		}
 		if request.class == classConfirmed {
 			request.pendingCaseCount = screeningCount
+		}
+		if c.precedesWindow(request.waiting) { // It blocks no other.
+			c.admitRequest(request, reserve)
+			continue
 		}
 		if isBlocked[request.class] = isBlocked[request.class] || !c.admitRequest(request, reserve); isBlocked[classConfirmed] {
 			return // Smaller panels would take each refill before it adds up to a jury.
@@ -165,7 +245,7 @@ func (c *rules4) admitFlaggedCases(followUpReserve uint64) {
 
 func (c *rules4) admitRequest(request panelRequest, reserve uint64) bool {
 	waiting := request.waiting
-	if request.kind == followUpJury || request.class == classEvidence {
+	if request.kind == followUpJury && !c.precedesWindow(waiting) || request.class == classEvidence {
 		reserve = 0
 	}
 	if request.isCounting && !c.admitCountingJury(request, reserve) || !request.isCounting && !c.admitPanel(request, reserve) {
@@ -173,18 +253,21 @@ func (c *rules4) admitRequest(request panelRequest, reserve uint64) bool {
 	}
 	panel := GetCurrentPanel(waiting)
 	panel.CountsFromMs = c.getCountingStartMs(waiting)
-	c.reserveMessages(panel, uint64(panel.SeatMessageBudget+voteMessages)*uint64(c.getSeatCount(panel.Kind)))
+	if request.isCounting && c.getService(waiting.AccusedId) != ServiceActive { // It counts at once, and cannot acquit.
+		panel.CountsFromMs, panel.IsInterrupted = int64(c.now), true
+	}
+	c.reserveMessages(panel, c.getPrepaidMessages(request, uint64(panel.SeatMessageBudget)))
 	waiting.PriorDowntime = c.listDowntime(protocol.RelayID(waiting.AccusedId))
 	return true
 }
 
 // admitCountingJury gives the jury its whole budget or nothing, because a part would not tell 10% from 1%. The least
-// jury needs at most half of the bucket, and after a panel has seen the fault it never waits, so that even a
+// jury needs at most half of the bucket, and after a panel has seen the fault it never waits unless the case can do without it, so that even a
 // network without traffic ejects a relay that serves nobody.
 func (c *rules4) admitCountingJury(request panelRequest, reserve uint64) bool {
 	waiting, available := request.waiting, c.getAvailable(reserve)
-	cost := min(wholeBucket/2, c.convertToBillionths((request.seatMessages+voteMessages)*uint64(c.parameters.JurySize)))
-	if cost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages) {
+	cost := min(wholeBucket/2, c.convertToBillionths(c.getPrepaidMessages(request, request.seatMessages)))
+	if cost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages || c.precedesWindow(waiting) && c.getFollowUpWindow(waiting).GetLength() >= c.epochLength/4) {
 		return false
 	}
 	waiting.NextPanelKind, waiting.SamplingHint = request.kind, cmp.Or(waiting.SamplingHint, &apiv1.SamplingHint{IsTotal: true})
@@ -193,17 +276,27 @@ func (c *rules4) admitCountingJury(request panelRequest, reserve uint64) bool {
 	return true
 }
 
-// getFollowUpReserve returns the billionths that the follow-ups of confirmed cases need beyond the refill until their windows open.
-func (c *rules4) getFollowUpReserve() (reserve uint64) {
-	var needed uint64
-	pending := selectCases(c.activeCases, func(active *apiv1.Case) bool { return active.NextPanelKind == followUpJury })
-	slices.SortStableFunc(pending, func(first, second *apiv1.Case) int { return cmp.Compare(first.FollowUpAtMs, second.FollowUpAtMs) })
-	for _, waiting := range pending {
-		if waitMs := waiting.FollowUpAtMs - int64(c.now); waitMs > 0 {
-			needed += min(wholeBucket/2, GetCurrentPanel(waiting).ReservedBillionths)
-			refill := c.getRefillPerRound() * uint64(waitMs/c.roundLength.Milliseconds())
-			reserve = max(reserve, min(wholeBucket, needed-min(needed, refill)))
+// getFollowUpReserve returns the billionths of the balance that follow-up juries need. The bucket refills before most are due, but
+// the window of P4 must hold one for each case that has had a counting jury.
+func (c *rules4) getFollowUpReserve() uint64 {
+	var allCount, dueCount int64
+	for _, active := range c.activeCases {
+		panel := GetCurrentPanel(active)
+		if active.SamplingHint == nil || !isJury(panel) || panel.Task != taskSample {
+			continue
+		}
+		count := int64(c.getPrepaidMessages(panelRequest{kind: followUpJury, isCounting: true}, uint64(panel.SeatMessageBudget)))
+		isLive := hasLivePanel(active)
+		if isLive { // Its next instalments.
+			allCount, dueCount = allCount+count*2/3, dueCount+count/3
+		}
+		if !isLive || panel.Kind != followUpJury {
+			allCount += max(count*4/3, int64(panel.ReservedMessages))
+		}
+		if active.NextPanelKind == followUpJury && active.FollowUpAtMs < int64(c.now.Add(c.epochLength/4)) {
+			dueCount += count
 		}
 	}
-	return reserve
+	account := c.getAccount()
+	return c.convertToBillionths(uint64(max(dueCount, c.getBalance()-account.GetWindowBalance(c.budget.Pool.Capacity)+allCount)))
 }

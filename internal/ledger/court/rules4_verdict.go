@@ -1,6 +1,7 @@
 package court
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,13 +14,13 @@ import (
 // maxPanelsPerCase bounds the size of a case whose confirmations keep missing each other's windows.
 const maxPanelsPerCase = 12
 
-// FollowsConfirmation reports whether period lies inside the follow-up window of confirmed.
-func FollowsConfirmation(period, confirmed *apiv1.DowntimePeriod, epochLength time.Duration) bool {
-	fromMs, untilMs := rules.GetFollowUpWindow(confirmed.StartedAtMs, confirmed.EndedAtMs, epochLength)
-	return period.StartedAtMs >= fromMs && period.EndedAtMs <= untilMs
+// ExceedsExcusedOutages reports whether no schedule of excused outages overlaps period and each of confirmations.
+func ExceedsExcusedOutages(confirmations []*apiv1.DowntimePeriod, period *apiv1.DowntimePeriod, epochLength time.Duration) bool {
+	_, isExcused := rules.FindFollowUpWindow(append(slices.Clip(confirmations), period), epochLength)
+	return !isExcused
 }
 
-// assessVote decides for each seat whether its misses lie in the follow-up window of a confirmation.
+// assessVote decides for each seat whether the excused outages can explain its misses.
 func (c *rules4) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 	ballot, panel := vote.Ballot, GetCurrentPanel(openCase)
 	findsDowntime := ballot.Finding == apiv1.Finding_FINDING_UNAVAILABLE
@@ -40,11 +41,22 @@ func (c *rules4) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 	return nil
 }
 
-// repeatsConfirmation reports whether period lies in the follow-up window of a confirmation, and both have a route.
+// repeatsConfirmation applies ExceedsExcusedOutages to period and the confirmations with a route, if period has one too.
 func (c *rules4) repeatsConfirmation(openCase *apiv1.Case, period *apiv1.DowntimePeriod) bool {
-	return !period.LacksRoute && slices.ContainsFunc(c.listDowntime(protocol.RelayID(openCase.AccusedId)), func(confirmed *apiv1.DowntimePeriod) bool {
-		return !confirmed.LacksRoute && FollowsConfirmation(period, confirmed, c.epochLength)
-	})
+	routed := slices.DeleteFunc(c.listDowntime(protocol.RelayID(openCase.AccusedId)), (*apiv1.DowntimePeriod).GetLacksRoute)
+	return !period.LacksRoute && ExceedsExcusedOutages(routed, period, c.epochLength)
+}
+
+// getFollowUpWindow leaves out the confirmations without a route once no outages explain them too. It returns the zero window if
+// the accused has no confirmation, or more than outages explain.
+func (c *rules4) getFollowUpWindow(openCase *apiv1.Case) rules.FollowUpWindow {
+	all := c.listDowntime(protocol.RelayID(openCase.AccusedId))
+	for _, confirmations := range [][]*apiv1.DowntimePeriod{all, slices.DeleteFunc(slices.Clone(all), (*apiv1.DowntimePeriod).GetLacksRoute)} {
+		if window, isExcused := rules.FindFollowUpWindow(confirmations, c.epochLength); isExcused {
+			return window
+		}
+	}
+	return rules.FollowUpWindow{}
 }
 
 // isExcused reports whether a vote's downtime was shared with other relays, or lies in a long absence.
@@ -70,8 +82,10 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 	switch {
 	case (tally.Guilty >= guiltySeats || isRepeated) && !isSlashUndecided:
 		c.closeCase(openCase, selectEjection(tally, majority))
-	case tally.Innocent >= majority:
+	case tally.Innocent >= majority && panel.Kind != followUpJury:
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_ACQUITTED)
+	case tally.Innocent >= majority:
+		c.endFollowUp(openCase, panel)
 	case tally.Guilty >= majority && tally.Guilty+tally.Pending < guiltySeats:
 		c.enqueueCase(openCase, secondJury)
 	case tally.Pending > 0 && (panel.Task == taskSample || tally.countDowntime() < rules.ConfirmingSeats):
@@ -80,11 +94,39 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 		}
 	case tally.countAdverse() >= rules.ConfirmingSeats:
 		c.confirmLoss(openCase, panel)
-	case panel.Kind == followUpJury: // Its window has closed, and each draw would add to the probability of an error.
-		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
+	case panel.Kind == followUpJury:
+		c.endFollowUp(openCase, panel)
 	default:
 		c.redrawPanel(openCase)
 	}
+}
+
+// endFollowUp takes a follow-up jury without a confirmation. One that sampled the window is drawn again only if a majority
+// found a fault, which is too rare for an honest relay to add to the probability of an error. The least jury
+// during an absence does not count.
+func (c *rules4) endFollowUp(openCase *apiv1.Case, panel *apiv1.Panel) {
+	window := c.getFollowUpWindow(openCase)
+	isNarrow := CountVotes(panel).countAdverse() >= c.getMajority() && int64(c.now) < window.UntilMs
+	isDuringAbsence := panel.IsInterrupted && panel.SeatMessageBudget == rules.LeastCountingSeatMessages
+	if (panel.CountsFromMs < window.FromMs || isNarrow || isDuringAbsence) && len(openCase.Panels) < maxPanelsPerCase {
+		openCase.FollowUpAtMs = window.FromMs
+		c.enqueueCase(openCase, followUpJury)
+		return
+	}
+	c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
+}
+
+// scheduleFollowUp returns the time from which the jury after the one that confirmed counts misses. That is the start of the
+// window, unless an earlier jury should lengthen it: the window is too short for a jury like this one, or a total loss may recur after it.
+func (c *rules4) scheduleFollowUp(openCase *apiv1.Case, panel *apiv1.Panel, confirmed *apiv1.DowntimePeriod) int64 {
+	window := c.getFollowUpWindow(openCase)
+	switch {
+	case panel.Task == taskConfirmRecord: // A record does not postpone a follow-up that is due.
+		return cmp.Or(openCase.FollowUpAtMs, window.FromMs)
+	case window.IsTooShortFor(confirmed.EndedAtMs-panel.CountsFromMs, c.epochLength), panel.Kind != followUpJury && openCase.SamplingHint.GetIsMostlyDown():
+		return min(window.FromMs, confirmed.StartedAtMs+c.epochLength.Milliseconds()/2)
+	}
+	return window.FromMs
 }
 
 // confirmLoss takes the pay for the panel's downtime, and schedules the follow-up jury.
@@ -99,9 +141,7 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
 		return
 	}
-	lacksRouteTwice := slices.ContainsFunc(c.listDowntime(proof.RelayID), func(earlier *apiv1.DowntimePeriod) bool {
-		return confirmed.LacksRoute && FollowsConfirmation(confirmed, earlier, c.epochLength)
-	})
+	lacksRouteTwice := confirmed.LacksRoute && ExceedsExcusedOutages(c.listDowntime(proof.RelayID), confirmed, c.epochLength)
 	if panel.Task == taskSample { // Colluders must not postpone the follow-up with misses in the future.
 		confirmed.EndedAtMs = max(confirmed.StartedAtMs, min(confirmed.EndedAtMs, int64(c.now)))
 	}
@@ -114,9 +154,7 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 	case len(openCase.Panels) >= maxPanelsPerCase:
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
 	default:
-		if panel.Task == taskSample || panel.Kind != followUpJury { // A record does not postpone a follow-up that is due.
-			openCase.FollowUpAtMs, _ = rules.GetFollowUpWindow(confirmed.StartedAtMs, confirmed.EndedAtMs, c.epochLength)
-		}
+		openCase.FollowUpAtMs = max(1, c.scheduleFollowUp(openCase, panel, confirmed))
 		if openCase.IsConfirmed, openCase.RedrawCount = true, 0; panel.Task == taskConfirmRecord {
 			openCase.SamplingHint = panel.Record.Record.Samples.Hint.CloneVT()
 		}

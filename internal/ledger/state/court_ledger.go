@@ -8,6 +8,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // courtLedger implements court.Ledger, which documents each method, and keeps those methods out of State's API.
@@ -29,6 +30,7 @@ func (l courtLedger) GetRelayStanding(relayID protocol.RelayID) (court.RelayStan
 		Bond:           protocol.Amount(r.Record.Bond),
 		DepositLimit:   protocol.Amount(r.getDepositLimit()),
 		Service:        r.getService(),
+		MayBeStopped:   len(r.assignments) > 0 && l.state.isAbsentFor(r, rules.GetExcusedRestart(protocol.GetEpochLength(l.state.parameters)).Milliseconds()),
 		IsDormant:      l.state.isDormant(r),
 		ResumeRound:    protocol.Round(r.ResumeRound),
 	}, true

@@ -12,7 +12,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // accuseOfDowntime files what a sentinel does after it has seen path faults for a minute.
@@ -188,9 +187,44 @@ func TestRepeatedAbsenceEjects(t *testing.T) {
 		n.endFault(n.accusedID)
 		n.runAccusedAudits(epochLength, n.accusedID)
 	}
-	var err error
-	if status := n.getAccused().Status; status != relayEjected {
-		err = fmt.Errorf("the relay has the status %v", status)
+	n.requireStatus(relayEjected)
+}
+
+func TestTotalOutagesOverTwoEpochsApartEject(t *testing.T) {
+	n := launchCourtNetwork(t)
+	for range 2 {
+		n.startFault(n.accusedID, relayFault{downPercent: 100})
+		n.accuseOfTotalLoss()
+		n.runAudits(epochLength)
+		n.endFault(n.accusedID)
+		n.runAudits(epochLength * 13 / 10)
 	}
-	expectedfailure.Require(t, "long-period-outages-stay", err, "RELAY_STATUS_ACTIVE")
+	n.requireStatus(relayEjected)
+}
+
+// The juries date both ends of each outage, because one sits at all times.
+func TestDatedOutagesOfAnEpochInEveryThreeNeverEject(t *testing.T) {
+	for name, startOutage := range outageKinds {
+		for delay := time.Duration(0); delay < epochLength; delay += epochLength / 4 {
+			t.Run(fmt.Sprint(name, " accused after ", delay), func(t *testing.T) {
+				n := launchCourtNetwork(t)
+				for range 4 {
+					startOutage(n)
+					n.runAudits(delay)
+					n.accuseOfTotalLoss()
+					n.runAccusedAudits(epochLength-delay, n.accusedID)
+					n.endFault(n.accusedID)
+					n.runAccusedAudits(2*epochLength, n.accusedID)
+				}
+				n.requireStatus(relayActive)
+			})
+		}
+	}
+}
+
+func (n *courtNetwork) accuseOfTotalLoss() {
+	n.Submit(service, &apiv1.SentinelRecord{
+		AccusedId: uint32(n.accusedID), Charge: apiv1.Charge_CHARGE_UNAVAILABLE, HasPathFaults: true,
+		Samples: &apiv1.SampleSummary{SampleCount: 9, UnavailableCount: 9, Hint: &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true}},
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
@@ -268,6 +269,7 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 		return nil
 	}
 	target := &apiv1.AuditTarget{Relay: newEndpoint(found), Streams: make([]*apiv1.AuditStream, len(found.assignments)), IsExcused: found.Record.Absent && s.isSharedOutage()}
+	target.HasJury = court.HasJury(s.getOpenCase(found))
 	for index, assigned := range found.assignments {
 		audited := lookUp(s.streams, assigned.streamID)
 		record, owner := audited.Record, lookUp(s.sponsors, audited.Record.SponsorId)

@@ -139,7 +139,7 @@ var mutations = []mutation{
 	},
 	{
 		"the follow-up window has no end", "court/rules4_verdict.go",
-		" && period.EndedAtMs <= untilMs", " && untilMs > 0", "jury",
+		"	return !isExcused\n", "	return !isExcused || len(confirmations) > 0 && period.StartedAtMs > confirmations[0].EndedAtMs+epochLength.Milliseconds()+10_000\n", "jury",
 	},
 	{
 		"jury ignores the beacon", "sortition/sortition.go",

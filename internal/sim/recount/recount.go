@@ -3,6 +3,7 @@
 package recount
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -83,14 +84,14 @@ func listLosses(panel *apiv1.Panel) (losses []loss) {
 	return losses
 }
 
-// findFollowUpWindow returns the widest window that the panel's ballots can open. An excused ballot only narrows it.
-func findFollowUpWindow(panel *apiv1.Panel, epoch time.Duration) (fromMs, untilMs int64, isConfirmed bool) {
+// findConfirmation returns the narrowest interval that the panel's ballots can confirm. An excused ballot only widens it.
+func findConfirmation(panel *apiv1.Panel) (confirmed loss, isConfirmed bool) {
 	var startsMs, endsMs []int64
 	for _, found := range listLosses(panel) {
 		startsMs, endsMs = append(startsMs, found.startMs), append(endsMs, found.endMs)
 	}
 	if len(startsMs) < confirmingSeats {
-		return 0, 0, false
+		return loss{}, false
 	}
 	slices.Sort(startsMs)
 	slices.Sort(endsMs)
@@ -101,10 +102,27 @@ func findFollowUpWindow(panel *apiv1.Panel, epoch time.Duration) (fromMs, untilM
 	if panel.Record == nil { // A confirmation of samples cannot end after its verdict.
 		endMs = min(endMs, lastVoteMs)
 	}
-	return endMs + (epoch + reconnectionMargin).Milliseconds(), startMs + max(2*epoch, epoch*3/2+reconnectionMargin).Milliseconds(), true
+	return loss{startMs: startMs, endMs: endMs}, true
 }
 
-// hasRepeatedConfirmation requires 13 seats of the last jury that are guilty or lie in an earlier jury's window, and one of the latter.
+// isExcused reports whether outages that start from minStartMs on, each three epochs after the last, can overlap all losses.
+func isExcused(losses []loss, minStartMs int64, epoch time.Duration) bool {
+	if len(losses) == 0 {
+		return true
+	}
+	length, interval := epoch+reconnectionMargin, 3*epoch
+	if epoch < reconnectionMargin {
+		interval = 2*length + epoch/2
+	}
+	return slices.ContainsFunc(losses, func(reached loss) bool {
+		startMs := max(minStartMs, reached.startMs-length.Milliseconds())
+		remaining := slices.DeleteFunc(slices.Clone(losses), func(found loss) bool { return found.startMs <= startMs+length.Milliseconds() && startMs <= found.endMs })
+		return len(remaining) < len(losses) && isExcused(remaining, startMs+interval.Milliseconds(), epoch)
+	})
+}
+
+// hasRepeatedConfirmation requires 13 seats of the last jury that are guilty, or whose loss no outages excuse together with the
+// confirmations of the last four epochs, and one of the latter.
 func hasRepeatedConfirmation(cases []*apiv1.Case, epoch time.Duration) bool {
 	closed := cases[len(cases)-1]
 	var panels []*apiv1.Panel
@@ -116,14 +134,18 @@ func hasRepeatedConfirmation(cases []*apiv1.Case, epoch time.Duration) bool {
 	if len(closed.Panels) == 0 {
 		return false
 	}
+	var confirmations []loss
+	last := panels[len(panels)-1]
+	for _, earlier := range panels[:len(panels)-1] {
+		if confirmed, isConfirmed := findConfirmation(earlier); isConfirmed && last.DrawnAtMs-confirmed.startMs <= 4*epoch.Milliseconds() {
+			confirmations = append(confirmations, confirmed)
+		}
+	}
 	guiltyCount, repeatedCount := 0, 0
-	for _, found := range listLosses(panels[len(panels)-1]) {
+	for _, found := range listLosses(last) {
 		if found.isGuilty {
 			guiltyCount++
-		} else if slices.ContainsFunc(panels[:len(panels)-1], func(earlier *apiv1.Panel) bool {
-			fromMs, untilMs, isConfirmed := findFollowUpWindow(earlier, epoch)
-			return isConfirmed && fromMs <= found.startMs && found.endMs <= untilMs
-		}) {
+		} else if !isExcused(append(slices.Clip(confirmations), found), math.MinInt64, epoch) {
 			repeatedCount++
 		}
 	}

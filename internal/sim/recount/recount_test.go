@@ -23,13 +23,16 @@ func TestEjectionForDowntimeNeedsTwoConfirmations(t *testing.T) {
 	isProved := func(modify func(first, last *apiv1.Case)) bool {
 		const unavailable = apiv1.Finding_FINDING_UNAVAILABLE
 		first := &apiv1.Case{RulesVersion: 4, Panels: []*apiv1.Panel{newJury(13, unavailable, 0, 20_000)}}
-		last := &apiv1.Case{RulesVersion: 4, Panels: []*apiv1.Panel{newJury(13, unavailable, 130_000, 200_000)}}
+		last := &apiv1.Case{RulesVersion: 4, Panels: []*apiv1.Panel{newJury(13, unavailable, 130_001, 189_999)}}
 		last.PriorDowntime = []*apiv1.DowntimePeriod{{EndedAtMs: 20_000}} // The ledger's word counts for nothing.
 		modify(first, last)
 		return IsEjectionProved([]*apiv1.Case{first, last}, 100*time.Second)
 	}
 	getPeriod := func(heard *apiv1.Case) *apiv1.DowntimePeriod { return heard.Panels[0].Votes[0].Ballot.Samples.Downtime }
 	require.True(t, isProved(func(_, _ *apiv1.Case) {}))
+	require.True(t, isProved(func(first, last *apiv1.Case) {
+		first.Panels, getPeriod(last).EndedAtMs = append(first.Panels, newJury(13, apiv1.Finding_FINDING_UNAVAILABLE, 50_000, 60_000)), 239_999
+	}), "a later confirmation of the outage lengthens the window")
 	for name, modify := range map[string]func(first, last *apiv1.Case){
 		"12 seats at first":       func(first, _ *apiv1.Case) { first.Panels[0].Seats[0] = 2 },
 		"12 seats at last":        func(_, last *apiv1.Case) { last.Panels[0].Seats[0] = 2 },

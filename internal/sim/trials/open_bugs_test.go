@@ -251,5 +251,5 @@ func TestRestartDoesNotDelayAnEjectionForSkips(t *testing.T) {
 			}
 		}
 	}
-	expectedfailure.Require(t, "jury-takes-skips-for-downtime", violation, "no ejection for its skips")
+	require.NoError(t, violation)
 }

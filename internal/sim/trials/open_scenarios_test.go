@@ -99,7 +99,7 @@ func checkDeclaredGaps(t *testing.T, epochLength scenario.Seconds) error {
 func TestDeclaredGapsAreEjectedInShortEpochs(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkDeclaredGaps(t, 80))
-	expectedfailure.Require(t, "short-epochs-hide-partial-downtime", checkDeclaredGaps(t, 40), "not ejected within three epochs.*FOLLOW_UP_JURY")
+	require.NoError(t, checkDeclaredGaps(t, 40))
 }
 
 func TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit(t *testing.T) {
@@ -116,5 +116,5 @@ func TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit(t *testing.T) {
 		require.NoError(t, err)
 		violation = checkAuditShare(result)
 	}
-	expectedfailure.Require(t, "small-network-exceeds-audit-limit", violation, "audit messages were")
+	require.NoError(t, violation)
 }

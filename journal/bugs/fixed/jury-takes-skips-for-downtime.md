@@ -1,10 +1,8 @@
 # A restart turns a jury on skips into one on downtime, whose follow-up misses the skips
 
-Status: open
+Status: fixed
 
-Known issue (Droppers): Without a sentinel, a relay that skips batches can outlast three epochs if it restarts during its jury.
-
-**Found by.** The experiment `no-sentinel` at full scale, with `--seed 20270110 --runs 3`, after the [counting juries](../counting-jury.md).
+**Found by.** The experiment `no-sentinel` at full scale, with `--seed 20270110 --runs 3`, after the [counting juries](../../counting-jury.md).
 
 **Promise.** A relay that drops at least 10% is ejected within three epochs, and without a sentinel with a p99 of 900 s.
 
@@ -18,6 +16,7 @@ The follow-up jury then takes brief samples, which rarely see a skip. Why so few
 **Tried.** Setting `IsTotal` only after at least one failure of downtime changed nothing. Comparing the total failures with all failed samples ejected two of the three after 1,083 and 1,229 s, which gives 179 of 180.
 It did not help among 100 relays, where the follow-up still got the least budget. It was not kept, because the trials of path faults have not run with it.
 
-**Workaround.** Keep a sentinel running.
+**Fix.** The restart's misses ended each seat before its proof of skips. A seat in a case that alleges skips now votes on misses only at the end of its epoch, a hint
+compares total failures with all failures, and a screening that finds skips discards the hint of an earlier one.
 
-**Test.** `TestRestartDoesNotDelayAnEjectionForSkips` in internal/sim/trials, an expected failure in virtual time.
+**Test.** `TestRestartDoesNotDelayAnEjectionForSkips` in internal/sim/trials.

@@ -1,10 +1,8 @@
 # A relay whose outages recur every two to three epochs is not ejected
 
-Status: open
+Status: fixed
 
-Known issue (Droppers): A relay whose outages start over two epochs apart is unpaid for them, but stays. So does one that stops its process for most of each outage, with a period of over about an epoch.
-
-**Found by.** An independent review of the [counting juries](../counting-jury.md).
+**Found by.** An independent review of the [counting juries](../../counting-jury.md).
 
 **Promise.** Repeated downtime ejects, once it exceeds one excused outage in three epochs by a tenth of the time.
 
@@ -14,7 +12,7 @@ one that is down for `T` and up for `1.2 T` is not. Rules 3 ejected these. The s
 **Cause.** A confirmation shows that an outage overlapped `[u, v]`, and not when it began. It may have begun at `u - T`, so the next excused one may begin at `u + 2 T`,
 where the follow-up window ends. No jury is drawn while the accused is absent.
 
-**Not tried.** A second confirmation of the same outage, late in it, would move the window by up to `T`. Absences that the ledger records, each confirmed by one cheap jury,
-would date an outage exactly.
+**Fix.** A later confirmation of the same outage moves the end of the follow-up window, and an absent relay gets juries until it loses its streams; see
+[time-to-ejection](../../time-to-ejection.md). Outages whose last confirmed part is over two epochs before the next one remain excused: an honest outage of any shape may have begun earlier.
 
-**Test.** `TestRepeatedAbsenceEjects` in internal/ledger/state, an expected failure.
+**Test.** `TestRepeatedAbsenceEjects` and `TestTotalOutagesOverTwoEpochsApartEject` in internal/ledger/state.
