@@ -50,6 +50,7 @@ const (
 	CounterStolen Counter = "stolen"
 	CounterIdle   Counter = "idle"
 
+	// CounterSegmentsSent includes the segments of a tunnel, if TCP carries the machine's traffic.
 	CounterSegmentsSent    Counter = "segments_sent"
 	CounterRetransmissions Counter = "retransmissions"
 	CounterAccepted        Counter = "connections_accepted"

@@ -53,7 +53,9 @@ func SummarizeStages(records map[int]*Record) (summaries []StageSummary) {
 		if machineCount == 0 {
 			continue
 		}
-		summaries, startS = append(summaries, summary), summary.HalfS
+		if summaries = append(summaries, summary); stage != StageDrain { // The ledger's check runs beside the drain.
+			startS = summary.HalfS
+		}
 		if 2*len(summary.UnfinishedMachines) > machineCount {
 			break
 		}
