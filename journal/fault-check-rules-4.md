@@ -93,6 +93,7 @@ The other runs used scripts outside the repository, which drive only the command
 | `sightings` | Each share against the evidence that is new for that relay and stream; carried and reported service against the records; each stop on its own | The sum since the launch let a relay that joined late be paid for any time |
 | `ejections` | [Both confirmations are recounted](ledger-simulation.md#two-planted-bugs-that-the-seeds-missed); rules 4 are detected by a settlement | |
 | `unobserved_time` | Under rules 4 a round must be late by over a slot, whatever else fails | |
+| A publisher that blames a restore | Its run must have started in an outage, and a restore must have followed | |
 | Scenarios | `third_upgrade` starts from befb9ec, and its relays get no excuse for missing sightings | |
 
 The judges in internal/sim/report and the files in scenarios had not changed. Until 6e90eaac, 245 tests were deleted or renamed, mostly with their mechanisms. Only their names were read.

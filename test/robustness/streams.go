@@ -185,7 +185,9 @@ func (r *run) flushPublisher(ctx context.Context, s *stream) error {
 	s.stopInput()
 	return r.waitUntil(ctx, s.publisher.Name+" exits at the end of its input", recoveryTimeout, func() bool {
 		code, exited := s.publisher.GetExitCode()
-		if exited && code != 0 && !hasFailedForRestore(s.publisher) {
+		if exited && code != 0 && hasFailedForRestore(s.publisher) {
+			s.current.FailedForRestoreAt = r.getElapsed()
+		} else if exited && code != 0 {
 			r.reportFailure("crash", "%s exited with code %d before %v", s.publisher.Name, code, r.getElapsed())
 		}
 		s.current.Flushed = exited && code == 0

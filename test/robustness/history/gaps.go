@@ -23,7 +23,7 @@ var issuerFaultKinds = []string{"sponsor daemon kill", "service key rotation", "
 // permitted, and only where the ledger could not know how a run ended. No fault of a relay permits one.
 func checkGaps(h *History, report reportFunc) {
 	for index, subscription := range h.Subscriptions {
-		restores := slices.DeleteFunc(slices.Clone(h.Faults), func(fault Fault) bool { return !strings.HasPrefix(fault.Kind, "ledger restore") })
+		restores := slices.DeleteFunc(slices.Clone(h.Faults), func(fault Fault) bool { return !isRestore(fault.Kind) })
 		for gapIndex, gap := range subscription.Gaps {
 			restoreIndex := slices.IndexFunc(restores, func(restore Fault) bool { return h.spansRestore(subscription, gap, restore.Interval) })
 			switch {
@@ -118,6 +118,8 @@ func (h *History) getWriteTime(stream string, delivery *Delivery) time.Duration 
 	}
 	return delivery.At
 }
+
+func isRestore(kind string) bool { return strings.HasPrefix(kind, "ledger restore") }
 
 func isLedgerFault(kind string) bool { return strings.HasPrefix(kind, "ledger ") }
 

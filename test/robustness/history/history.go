@@ -175,6 +175,8 @@ type PublisherRun struct {
 	Handover Interval
 	// ReplacedAt is when a standby or a new publisher key began to replace the running process, or 0.
 	ReplacedAt time.Duration
+	// FailedForRestoreAt is when the process exited because a restore had left its lines unconfirmed, or 0.
+	FailedForRestoreAt time.Duration
 }
 
 // Delivery is one message that a subscriber received. Run is -1 when the payload is not one that was published.

@@ -172,6 +172,14 @@ var version2Changes = []struct {
 	{"gaps", "two gaps within a run after one restore", restoreLedger, func(h *History) {
 		h.Subscriptions[0].Gaps = append(h.Subscriptions[0].Gaps, Gap{time.Minute, 4, 51, 53, true})
 	}},
+	{
+		"lineage", "a publisher blames a restore that did not occur",
+		func(h *History) {
+			restartInLedgerFault(h)
+			h.Faults[0].Kind, h.PublisherRuns[1].FailedForRestoreAt = "ledger restore of an old backup", time.Minute
+		},
+		func(h *History) { h.Faults[0].Kind = "ledger pause" },
+	},
 	{"gaps", "gap long after a restore", restoreLedger, func(h *History) { h.PublisherRuns[1].WriteTimes[1]++ }},
 	{"gaps", "gap after a clean restart while a majority answers", restartInLedgerFault, func(h *History) { h.CaseReads[0].Call = newCall(2, 0, 1) }},
 	{
