@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -23,8 +24,9 @@ const (
 	minRetryDelay = time.Second
 	// MaxRetryDelay bounds what a server asks for, and what a client obeys.
 	MaxRetryDelay = 3 * time.Minute
-	// intervalSampleCount is the number of rounds over which Queue.interval is a moving average.
-	intervalSampleCount = 8
+	// intervalSampleCount is the number of rounds over which Queue.interval is the median. The few rounds that accept a burst
+	// take hundreds of times as long as the later ones, and a mean would keep its refused callers from an idle server.
+	intervalSampleCount = 128
 )
 
 // BusyError is a refusal after which the caller should wait for RetryDelay.
@@ -86,8 +88,11 @@ type Queue struct {
 	waiters list.List
 	sources map[Source]*sourceState
 	retries retrySchedule
-	// interval is the mean time between two of the queue's admissions while its callers wait.
-	interval time.Duration
+	// interval is the time between two of the queue's admissions while its callers wait. samples is a ring buffer of its
+	// values in single rounds, which starts with zeros.
+	interval        time.Duration
+	samples         [intervalSampleCount]time.Duration
+	nextSampleIndex int
 	// roundCount is the number of its admissions in the latest round.
 	roundCount int
 }
@@ -232,6 +237,13 @@ func (q *Queue) admitTurnLocked() int {
 	return count
 }
 
+func (q *Queue) recordIntervalLocked(sample time.Duration) {
+	q.samples[q.nextSampleIndex], q.nextSampleIndex = sample, (q.nextSampleIndex+1)%intervalSampleCount
+	sorted := q.samples
+	slices.Sort(sorted[:])
+	q.interval = sorted[intervalSampleCount/2]
+}
+
 func (g *Gate) dispatchRounds() {
 	for {
 		startedAt := time.Now()
@@ -241,7 +253,7 @@ func (g *Gate) dispatchRounds() {
 		g.mutex.Lock()
 		for _, queue := range g.queues {
 			if queue.roundCount > 0 && queue.waiters.Len() > 0 {
-				queue.interval += (duration/time.Duration(queue.roundCount) - queue.interval) / intervalSampleCount
+				queue.recordIntervalLocked(duration / time.Duration(queue.roundCount))
 			}
 			queue.roundCount = 0
 		}

@@ -65,11 +65,15 @@ func TestRefusedCallersReturnSomewhatAboveTheServiceRate(t *testing.T) {
 		gate, runRound := newSteppedGate(t)
 		queue := gate.NewQueue(QueueLimits{MaxLength: 100 * roundSize, MaxWait: time.Hour})
 		startCallers(t.Context(), queue, 100*roundSize, getOwnSource)
-		for range 50 {
+		for range 80 {
 			time.Sleep(roundSize * 10 * time.Millisecond)
 			runRound()
 		}
-		refusals := startCallers(t.Context(), queue, 50*roundSize+2000, getOwnSource)
+		for range 5 { // These rounds accept a burst.
+			time.Sleep(time.Second)
+			runRound()
+		}
+		refusals := startCallers(t.Context(), queue, 85*roundSize+2000, getOwnSource)
 		require.Len(t, refusals, 2000)
 		var last *BusyError
 		for range 2000 {
@@ -109,7 +113,7 @@ func TestSourcesThatShareAQueueShareItsRetryRate(t *testing.T) {
 		getSource := func(index int) Source { return getOwnSource(index % sourceCount) }
 		startCallers(t.Context(), queue, 1000, getSource)
 		startCallers(t.Context(), gate.NewQueue(QueueLimits{MaxLength: 1000, MaxWait: time.Hour}), 1000, getOwnSource)
-		for range 50 {
+		for range 80 {
 			time.Sleep(roundDuration)
 			runRound()
 		}
