@@ -25,9 +25,9 @@ Times are seconds from the stage's start, which is when half of the machines had
 | Stage | Limit | Half | 90% | Last | Machines | Computing | Sending | Disk | Stolen | Idle | Waiting for | Why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | Start 6,000 relays | 2 | 11.6 | 11.9 | 12.2 | Ledger | 26% | 30% | 0% | 8% | 37% | The ledger's first round, then 35,000 handshakes | No tail |
-| Stake them | 0.5 | 3.5 | 3.8 | 3.9 | Ledger | 39% | 28% | 1% | 3% | 29% | Five serial calls for each relay | No tail |
+| Stake them | 0.5 | 3.5 | 3.8 | 3.9 | Ledger | 39% | 28% | 1% | 3% | 29% | Serial calls for each relay | No tail |
 | Create and assign 40,000 streams | 1 | 24.7 | 24.9 | 25.1 | Ledger | 19% | 19% | 0% | 4% | 58% | One client's 80 serial transactions, then assignment; the split is not measured | No tail |
-| Start publishers and issuers | 1 | 2.0 | 2.7 | 13.3 | Ledger | 44% | 30% | 0% | 6% | 19% | 40,000 run registrations, beside ten first views | Issuers waited up to 9 s for two members to show the same state |
+| Start publishers and issuers | 1 | 2.0 | 2.7 | 13.3 | Ledger | 44% | 30% | 0% | 6% | 19% | 40,000 run registrations, beside ten first views | Issuers, for their first view; one logged 9 s of waiting for two members to agree |
 | Connect 2 million devices, arriving within 240 s | 240 | 241.9 | 242.2 | 243.0 | Issuers | 24% | 29% | 0% | 8% | 39% | Arrivals | No tail; two of the last three lost 20% to other guests |
 | The same within 60 s | 60 | never | never | never | Issuers | 21% | 47% | 0% | 15% | 17% | Their links: 15% had joined after 107 s, and then nobody | Stopped; see below |
 | Carry the traffic for 630 s | 32 cores | 180 cores, and 160 more for the tunnel | | | Workers | 22% | 34% | 0% | 3% | 41% | Messages | Three workers were over 90% busy before the start, none after |
@@ -84,7 +84,7 @@ The 90% of the ejections is that of all 62 `audit_aware` droppers, six of which 
 | 10, a tenth of the size | 200,000 devices at once; ten issuers on one host, then one | Collapsed; four more attempts followed, in [overload-gate](overload-gate.md#a-crowd-that-saturates-the-link). |
 | The same | Within 60 s | Stalled at 85%. Before the launch every billed subscription renewed each 2 minutes, only to learn the launch time, and renewals go first. The stream now carries that time. |
 | 12, a tenth | Within 60 s, three issuer hosts | All joined in 65 s. 7 of 7.3 million messages were missed; their log lines were not kept. |
-| 160 | Within 60 s | Collapsed at 15%, and was stopped 107 s after the first join. One ledger election happened as the publishers started. |
+| 160 | Within 60 s | Collapsed at 15%, and was stopped 107 s after the first join. Two ledger nodes briefly lost contact with a majority as the publishers started. |
 | 160 | Within 240 s | The run above. |
 
 Wrong guesses. That a tenth of the devices on one issuer host predicts ten hosts: with 144 peers in place of 8 the same load collapsed. That TCP's segment counter gives a host's packets: it counts the tunnel's too,
