@@ -104,7 +104,6 @@ func hashSecret(secret []byte) []byte {
 	return digest[:hashSize]
 }
 
-
 // NewReportRight returns the right that goes with ticket. long is the next stage, or nil if ticket is the last.
 func (s Stream) NewReportRight(serviceKey identity.PrivateKey, ticket, long *apiv1.Ticket) *apiv1.ReportRight {
 	secret := s.deriveSecret(serviceKey, ticket.GetSubscriberKey(), protocol.Slot(ticket.GetSlot()), protocol.Timestamp(ticket.GetExpiresAtMs()))

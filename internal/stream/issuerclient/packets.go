@@ -54,7 +54,6 @@ func (s *coalescingSocket) flush() error {
 	return err
 }
 
-
 // alertlessConn closes without a TLS alert. Each response states its own end.
 type alertlessConn struct{ *tls.Conn }
 
