@@ -90,7 +90,7 @@ The search among honest relays keeps that half empty. Making it yield sooner (`s
 [The guarantees](../docs/guarantees.md#other-droppers) have the figures. Path faults are ejected two to three times as often as under rules 3 when many relays drop at once,
 but far less often than the 97% that was the aim. At full scale `mixed-60` fell from 98% to 94%, in only three runs: a loss of exactly 10% leaves the follow-up too short a window.
 
-- **[Short epochs lost a case](bugs/fixed/short-epochs-hide-partial-downtime.md).** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records
+- **[Short epochs lost a case](bugs/short-epochs-hide-partial-downtime.md).** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records
   span too much of the epoch to leave a follow-up window. At 600 s, 9 of 9 `declared_gaps` droppers are ejected.
 - **Without a sentinel, skips take longer.** At full scale 178 of 180 random droppers were ejected in time, against 1,020 of 1,020: a jury can [take skips for downtime](bugs/fixed/jury-takes-skips-for-downtime.md).
 - **Real processes, on an overloaded machine.** The demo passes. `honest-outages` and `honest-partitions` ran once each, and ejected nobody, but both exit with 1.

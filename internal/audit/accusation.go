@@ -28,6 +28,7 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	switch {
 	case found.class == classRelay:
 		audited.pausedUntil = now.Add(interval)
+		audited.abandonSamples()
 	case found.class == classDeclared && w.sponsor != 0:
 		audited.provedUntil = audited.scheduleNextRecord(now, found.downtime, epochLength)
 		audited.restartEvidence(audited.provedUntil, classDeclared)

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 const (
@@ -58,4 +59,36 @@ func TestSentinelConvictsADropperDuringASharedOutage(t *testing.T) {
 		model.observeStep = func() { model.lacksTickets = model.now < testEpochLength }
 		require.Equal(t, apiv1.Charge_CHARGE_DROPPING, model.runUntil(testWindow, isRecord).GetSubmitSentinelRecord().GetCharge(), "seed %d", seed)
 	}
+}
+
+func TestRelayThatInflatesItsSamplesSpendsOnlyItsOwnRate(t *testing.T) {
+	s := newReportedSentinel()
+	audited := s.sendReports(1, 1, time.Second, true)
+	fresh := &audited.samplers[freshSampler]
+	audited.needsSample = false
+	getMessagesPerS := func(sampleMessages float64) float64 {
+		for range overrunMemory * 10 {
+			fresh.overrun.addSample(&sampleMeter{estimate: fresh.meanCost.messages, sentCount: sampleMessages})
+		}
+		audited.updateRates(s.now, testEpochLength)
+		return fresh.samplesPerS * sampleMessages
+	}
+	failing := getMessagesPerS(fresh.meanCost.messages + failureMessages)
+	require.Positive(t, failing)
+	require.InEpsilon(t, failing, getMessagesPerS(1000), 0.01)
+}
+
+func TestAbandonedSampleAsksNoControl(t *testing.T) {
+	f := newEngineFixture(1)
+	audited := f.suspects[scriptedTarget]
+	audited.streams[0].DeadlineMs = modelDeadline.Milliseconds()
+	f.openSample(f.now, &audited.samplers[freshSampler], plannedSample{
+		order: audited.samplers[freshSampler].drawOrder(testEpochLength, f.config.Random), ticket: Ticket{Credential: true, Controls: modelControls},
+	}, 1)
+	sample := f.actions[len(f.actions)-1].(RunSample).Sample
+	linkID := sample.Tick(f.now)[0].Link
+	f.removeSuspect(audited)
+	sample.Step(f.now, linkID, subscribercore.LinkEvent{Kind: subscribercore.LinkClosed})
+	require.True(t, sample.IsDone())
+	require.EqualValues(t, exchangeMessages, sample.meter.sentCount)
 }

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -39,7 +40,7 @@ type engine struct {
 
 func (e *engine) addSuspect(now time.Time, relay protocol.RelayID, parameters *policy, funds *budget) *suspect {
 	added := &suspect{
-		relay: relay, policy: parameters, budget: funds, rateScale: 1, suspectedAt: now, wakeAt: now,
+		relay: relay, policy: parameters, budget: funds, rateScale: 1, suspectedAt: now, wakeAt: now, isAbandoned: new(atomic.Bool),
 		allowances: allowances{startedAt: now, periodLength: e.config.EpochLength / periodsPerEpoch},
 	}
 	for index := range windowClasses {
@@ -58,9 +59,16 @@ func (e *engine) isAudited(audited *suspect) bool { return e.suspects[audited.re
 
 func (e *engine) removeSuspect(audited *suspect) {
 	if e.isAudited(audited) {
+		audited.abandonSamples()
 		delete(e.suspects, audited.relay)
 		heap.Remove(&e.schedule, audited.heapIndex)
 	}
+}
+
+// abandonSamples saves the rest of the open samples' windows, and the redials and controls that an ejection would cause.
+func (s *suspect) abandonSamples() {
+	s.isAbandoned.Store(true)
+	s.isAbandoned = new(atomic.Bool)
 }
 
 func (e *engine) submitBody(body *apiv1.TransactionBody) {
@@ -217,8 +225,8 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
 		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
 		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
-		sampler:      due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum,
-		meter: sampleMeter{funds: audited.budget, estimate: reservation},
+		isAbandoned:  audited.isAbandoned, sampler: due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum,
+		meter: sampleMeter{funds: audited.budget, estimate: reservation, paysBacklog: e.sponsor != 0},
 		timing: subscribercore.Timing{
 			EpochLength: e.config.EpochLength, Deadline: time.Duration(stream.GetDeadlineMs()) * time.Millisecond,
 			DeclaredRate: stream.GetDeclaredMessagesPerS(),
@@ -237,7 +245,9 @@ func (e *engine) getFailureReserve() float64 {
 
 func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
-	sample.meter.refundUnused()
+	if sample.meter.refundUnused(); e.sponsor != 0 {
+		sample.sampler.overrun.addSample(&sample.meter)
+	}
 	audited.recordSampleCost(sample)
 	audited.recordBatchSize(sample, e.config.EpochLength)
 	e.runningCount--

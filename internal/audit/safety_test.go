@@ -36,7 +36,7 @@ type relayScript struct {
 
 func (r relayScript) runSample(t *testing.T) *Sample {
 	sample := &Sample{
-		meter:  sampleMeter{funds: newBudget(testCapacity)},
+		meter:  sampleMeter{funds: newBudget(testCapacity), paysBacklog: true},
 		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: []protocol.RelayID{2, 3, 4}},
 		window: window{duration: 8 * time.Second, meanMessages: 8, maxBatches: 64},
 		timing: subscribercore.Timing{EpochLength: 600 * time.Second, Deadline: 2 * time.Second},

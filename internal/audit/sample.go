@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -54,7 +55,9 @@ type Sample struct {
 	awaitsRoutedDial bool
 
 	sampler *sampler
-	window  window
+	// isAbandoned, unless nil, becomes true when the Core needs no further result. The sample then ends at its next event.
+	isAbandoned *atomic.Bool
+	window      window
 	// exposure is the expected number of open windows for each subscriber of the relay.
 	exposure float64
 	meter    sampleMeter
@@ -74,6 +77,8 @@ type Sample struct {
 	latest           wire.Header
 	servedHead       protocol.Sequence
 	firstPublishedAt time.Time
+	// staleHead is that of an acknowledgement at which the sample left, and otherwise 0.
+	staleHead protocol.Sequence
 	// signedAt is the latest publish time that the relay or a control has shown, and zero until one has answered.
 	signedAt time.Time
 	// queuedUntil is when a relay that works at the stream's declared rate would have sent everything up to latest.
@@ -150,7 +155,11 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 	observation := s.classifyEvent(now, &s.link, event)
 	fault, missedCount := observation.Fault, observation.Missed.Messages
 	isSigned := event.Kind == subscribercore.LinkAck || event.Kind == subscribercore.LinkFrame && !s.link.isResumed
-	if isSigned && event.Header.Type != wire.TypeRunEnd && now.Sub(event.Header.GetPublishTime()) > s.getSilenceTimeout() {
+	isStale := isSigned && event.Header.Type != wire.TypeRunEnd && now.Sub(event.Header.GetPublishTime()) > s.getSilenceTimeout()
+	if event.Kind == subscribercore.LinkAck {
+		s.chargeUnreadBacklog(event.Header, isStale)
+	}
+	if isStale {
 		// A relay that is this far behind would send its whole backlog, so the sample leaves as after a refusal.
 		if event.Header.IsAfter(s.latest) {
 			s.setLatest(now, event.Header)
@@ -261,9 +270,9 @@ func (s *Sample) getSilenceTimeout() time.Duration {
 // getControlTimeout returns the time in which a control must state its head to date a run of lost messages.
 func (s *Sample) getControlTimeout() time.Duration { return 2 * (s.handshakeDuration + minWindow) }
 
-// getOpeningSpan returns the time over which measureOpening counts. Its last fifth, at most, is the control's timeout.
+// getOpeningSpan returns the time over which measureOpening counts. Its last half, at most, is the control's timeout.
 func (s *Sample) getOpeningSpan() time.Duration {
-	least := 4 * s.getControlTimeout()
+	least := s.getControlTimeout()
 	if !s.window.hasNewFeed() {
 		least = s.getSilenceTimeout()
 	}
@@ -292,7 +301,7 @@ func (s *Sample) advanceOpening(now time.Time) bool {
 func (s *Sample) advanceState(now time.Time) []LinkAction {
 	if s.IsDone() {
 		return s.actions
-	} else if s.gap.controlCount > 0 {
+	} else if s.gap.controlCount > 0 || s.isAbandoned != nil && s.isAbandoned.Load() {
 		return s.completeSample(now)
 	}
 	if isDue(now, s.switchAt) && s.link.Link != nil {

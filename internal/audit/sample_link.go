@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
@@ -84,8 +86,9 @@ func (s *Sample) closeLink(now time.Time, l *link) {
 	if l.Link == nil {
 		return
 	}
-	if l.received.frames > 0 {
-		s.meter.addMessages(l.received.messages * l.handshakeDuration.Seconds() / handshakeRoundTrips / max(now.Sub(l.fedAt), s.window.duration).Seconds())
+	if roundTrip := l.handshakeDuration / handshakeRoundTrips; l.received.frames > 0 {
+		observedCount := l.received.messages * roundTrip.Seconds() / max(now.Sub(l.fedAt), s.window.duration).Seconds()
+		s.meter.addMessages(max(observedCount, s.window.countMessages(roundTrip)))
 	}
 	s.actions = append(s.actions, LinkAction{Kind: CloseLink, Link: l.id, Relay: l.relay})
 	*l = link{}
@@ -103,8 +106,9 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		if observation.ShouldPing {
 			s.sendRequest(l, PingLink, subscribercore.Mode{})
 		}
-	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) < 2*s.timing.Deadline:
-		// Older batches were not requested. Charging them would let a relay empty the budget with its history.
+	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) >= 2*s.timing.Deadline:
+		s.meter.addBacklog(getBatchCost(observation).messages)
+	case event.Kind == subscribercore.LinkFrame:
 		batch := getBatchCost(observation)
 		l.received.add(batch, 1)
 		s.meter.addBatch(batch.messages)
@@ -116,6 +120,21 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		s.sendRequest(l, PingLink, subscribercore.Mode{})
 	}
 	return observation
+}
+
+// chargeUnreadBacklog takes each acknowledgement of the sampled relay. One that catches up sends its backlog faster than a
+// close can reach it, up to the limit of the first ticket. Its next acknowledgement shows how far it has come.
+func (s *Sample) chargeUnreadBacklog(head wire.Header, isStale bool) {
+	if s.staleHead != 0 {
+		limits, _ := ticket.ListBatchLimits(0)
+		count := min(countMessagesAfter(s.staleHead, head), float64(limits[0])*max(1, s.window.countMessages(time.Second)/maxBatchesPerS))
+		if s.meter.addBacklog(count); isStale { // No acknowledgement will follow this one.
+			s.meter.addBacklog(count)
+		}
+	}
+	if s.staleHead = 0; isStale {
+		s.staleHead = head.GetHead()
+	}
 }
 
 // getBatchCost returns the size of the observation's batch, whether or not it was late.

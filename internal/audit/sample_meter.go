@@ -14,6 +14,8 @@ type sampleMeter struct {
 	estimate, sentCount float64
 	// isOverdrawn ends the sample: its batches have exceeded the estimate, and the budget is in debt.
 	isOverdrawn bool
+	// paysBacklog is false for a peer or a seat, whose few messages the sampled relay could otherwise use up at will.
+	paysBacklog bool
 }
 
 func (m *sampleMeter) addMessages(count float64) {
@@ -29,4 +31,30 @@ func (m *sampleMeter) addBatch(messageCount float64) {
 	m.isOverdrawn = m.isOverdrawn || m.sentCount > m.estimate && m.funds.getBalance() < 0
 }
 
+// addBacklog takes messages that were published long before the sample.
+func (m *sampleMeter) addBacklog(count float64) {
+	if m.paysBacklog {
+		m.addMessages(count)
+	}
+}
+
 func (m *sampleMeter) refundUnused() { m.funds.spendMessages(min(0, m.sentCount-m.estimate)) }
+
+// overrunMemory is the number of samples over which overrunLimiter averages.
+const overrunMemory = 100
+
+// overrunLimiter slows the samples of a relay that makes them cost more than a failure explains. That relay then spends
+// only its own rate, and not the budget for the others.
+type overrunLimiter struct{ allowedCount, sentCount float64 }
+
+func (o *overrunLimiter) addSample(ended *sampleMeter) {
+	const decay = 1 - 1.0/overrunMemory
+	o.allowedCount, o.sentCount = decay*o.allowedCount+ended.estimate+failureMessages, decay*o.sentCount+ended.sentCount
+}
+
+func (o *overrunLimiter) getRateFactor() float64 {
+	if o.sentCount <= o.allowedCount {
+		return 1
+	}
+	return o.allowedCount / o.sentCount
+}

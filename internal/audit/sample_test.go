@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func acceptDial(_ protocol.RelayID, _ int, head wire.Header) []subscribercore.LinkEvent {
@@ -99,9 +97,16 @@ func TestSampleChargesTheBacklogOfARelayThatCatchesUp(t *testing.T) {
 	}
 	sample := relayScript{sendBacklog, func(protocol.RelayID, int) bool { return true }}.runSample(t)
 	require.False(t, sample.hasLoss())
-	var violation error
-	if sample.meter.sentCount < backlogCount {
-		violation = fmt.Errorf("the sample cost its budget %.0f messages, expected at least the %d that the relay sent", sample.meter.sentCount, backlogCount)
+	require.GreaterOrEqual(t, sample.meter.sentCount, float64(backlogCount))
+}
+
+func TestSampleChargesNoBacklogOfARelayThatStaysBehind(t *testing.T) {
+	acceptBehind := func(relay protocol.RelayID, dialCount int, head wire.Header) []subscribercore.LinkEvent {
+		if relay == scriptedTarget {
+			head = newScriptedBatch(-300)
+		}
+		return acceptDial(relay, dialCount, head)
 	}
-	expectedfailure.Require(t, "backlog-samples-exceed-audit-budget", violation, `the sample cost its budget \d+ messages`)
+	sample := relayScript{acceptBehind, isControlDelivery}.runSample(t)
+	require.LessOrEqual(t, sample.meter.sentCount, float64(exchangeMessages+failureMessages))
 }

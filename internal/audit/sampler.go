@@ -126,6 +126,7 @@ type sampler struct {
 	meanCost          cost
 	// meanMessages is the mean content of a window.
 	meanMessages float64
+	overrun      overrunLimiter
 
 	// waitingCount openings wait for a ticket, the last of them drawn at waitingRate. omittedCount got none.
 	waitingCount, omittedCount int

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -79,6 +80,8 @@ type suspect struct {
 	unverified      []*Sample
 	runningCount    int
 	hasOpenedSample bool
+	// isAbandoned is shared with the open samples.
+	isAbandoned *atomic.Bool
 
 	allowances allowances
 	// rateSum over rateWeight is the relay's deliveries per second in recent samples, as of rateAt.
@@ -166,7 +169,7 @@ func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum flo
 		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getBalance() < current.meanCost.messages || now.Before(s.pausedUntil) || !s.stalledAt.IsZero() {
 			continue
 		}
-		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / current.meanCost.messages / epochLength.Seconds()
+		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) * current.overrun.getRateFactor() / current.meanCost.messages / epochLength.Seconds()
 		if index == freshSampler && s.needsSample && s.budget.getFill() > surplusFill {
 			current.samplesPerS = max(current.samplesPerS, 1/getRefreshInterval(epochLength).Seconds())
 		}

@@ -1,8 +1,8 @@
-# A dropper on a bursty stream makes the sentinel spend several times its budget, and stays
+# A dropper on a bursty stream takes the sentinel's whole budget, and stays
 
 Status: open
 
-Known issue (Droppers): A dropper on a bursty stream with few subscribers raises audit traffic to as much as 5%, and can stay.
+Known issue (Droppers): In a small network, a relay that drops 12% of one stream of rare, fast bursts can outlast three epochs.
 
 **Found by** an independent test of the fix of [rate-rise-stops-sentinel-samples](fixed/rate-rise-stops-sentinel-samples.md), on real processes.
 
@@ -29,5 +29,8 @@ Nearly all of the excess is deliveries to the sentinel's samples. The late eject
 
 **Tried, and not kept.** A window also ended, from its second batch on, at eight times its mean messages. Audit messages were then 0.03% and 0.12% at 12% loss, and 0.55% in
 three runs at 50%. But none of those three ejected the relay, where three of five do without the limit. A sample that ends early still counts its whole exposure, so it proves less.
+
+**Partial fix.** The table precedes [the pool](../audit-pool.md), which forgives no debt and ends the samples that overdraw it. The sentinel's messages are now 0.77% and 0.78% in two runs at 12% loss.
+The relay stayed in both: three epochs hold three bursts, and a sample of one costs hundreds of the 10,000 messages that they earn.
 
 **Test.** test/reproductions/core/bursts-overdraw-sentinel-budget.sh.

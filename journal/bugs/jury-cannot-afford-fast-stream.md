@@ -23,7 +23,7 @@ can expire. `status` does not warn of too little traffic. Each row has 12 relays
 
 **Cause.** Each of 21 seats pays for a whole proof. Evidence grows with the number of samples and of their batches, but the 1% budget
 counts messages. The whole bucket of these small networks gives a seat about 1,650 messages: 16 samples at 1,000 messages/s, and 3 at 4,000. A
-registered sentinel halves the bucket even while it is down. A later jury starts without the earlier evidence, from a bucket that is not yet full.
+later jury starts without the earlier evidence, from a bucket that is not yet full.
 
 **Tried.** Seats now spend their whole budget, which moved the limit a little. Sampling past the epoch added nothing to that, because the test is then
 charged a second allowance. A later jury that waits for as large a budget as the first starts too late: 285 of 300 for 283, and 5 for 1.
@@ -70,6 +70,9 @@ would renew its first ticket, so that the relay stopped after 48 batches. The vi
 
 At 4,000 messages/s a seat still affords only about seven samples. The change also failed `TestSeatThatSawNoLossKeepsThePolicyRate` and one seed of
 `TestDemoWithoutASentinelEjectsItsDroppers`.
+
+**With [the pool](../audit-pool.md).** A crashed sentinel no longer halves the juries' budget, so the rows with half of the deliveries no longer arise from that. The others remain: at 4,000 messages/s a sample
+costs the 280 messages of its round trip, and the whole 1% of three epochs buys each of 21 seats about 18 samples.
 
 **Workaround.** Keep a sentinel running. It pays for one proof, not 21.
 

@@ -51,7 +51,7 @@ honest relay. Of those, 34 are rows of droppers in the mixed experiments, withou
 `load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md).
 
 At 7b5df67c four scenarios and the demo ran once on real processes, and ejected no honest relay. The demo, `honest-shared-outage` and `honest-restarts` passed. `ledger-faults`
-[exceeded the audit's share](backlog-samples-exceed-audit-budget.md). So did `reference`, which also [missed two droppers](slow-handshakes-hide-periodic-silence.md).
+[exceeded the audit's share](fixed/backlog-samples-exceed-audit-budget.md). So did `reference`, which also [missed two droppers](slow-handshakes-hide-periodic-silence.md).
 
 At 6c6c516c, 27 of the 47 experiments ran at full scale with `--seed 20270109`, and ejected no honest relay. [rules-3-figures](../rules-3-figures.md) has their figures. In `load-change-mixed` 698 of 900
 droppers had their outcome, and in `nearly-idle-mixed` 757, with none of 36 `burst_only`. The `mixed-*`, `cartel-*` and `unlisted*` experiments, and three without a sentinel, did not run.
@@ -74,7 +74,7 @@ reached their deadline. No run ejected an honest relay.
 | `honest-outages` | | 0.73%, 0.71% |
 
 The first table, with [counting juries](../counting-jury.md), has 522 outcomes. Rules 3 have 532 with the same seed.
-`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which [leave a follow-up jury little time](fixed/short-epochs-hide-partial-downtime.md).
+`unavailable-relays-recognizing-relays` lost the most. These scenarios have short epochs, which [leave a follow-up jury little time](short-epochs-hide-partial-downtime.md).
 
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
 [confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried.

@@ -30,11 +30,12 @@ only the scenario's rate changes, the audit is no worse than it was:
 **Cause.** What regressed is processor time. The scenario's deadline of 3 s turns the ring on, which raises a relay from 0.059 to 0.077 cores. At a889453 it used 0.036, against 0.071 at 7b5df67c on the
 same machine. The rest of that rise was not measured by cause. Subscribers open more connections to other relays, and relays exchange proofs after each change of a route.
 
-Slow handshakes then weaken the evidence. A sample that opens during a silence scales the skipped messages from its opening span to its window, and that span is ten handshakes (`getOpeningSpan`
+Slow handshakes then weaken the evidence. A sample that opens during a silence scales the skipped messages from its opening span to its window, and that span was ten handshakes (`getOpeningSpan`
 in internal/audit/sample.go). In a logged run on an overloaded machine, most such samples counted 0.01 to 0.3 messages of a window of 4. Those whose silence a control confirmed counted all 4, but as a path fault. The sentinel therefore
 recorded downtime, for which [a jury has too few samples](path-fault-droppers-stay.md). In the second row it had 157 skips in 1,633 samples of the relay that stayed, and no proof of dropping. The relay that stayed at a889453 also had only a record of downtime.
 
 **Tried.** Skipping the signature check of a ring copy that the relay already stores saved about a tenth of one relay's profile, and nothing measurable in a run of 50 relays (0.069 cores, against 0.064, on a busy machine). It was not kept.
-A shorter span was not tried: a control needs its timeout to date the lost messages, and the bound on a wrong ejection rests on that date. Whether a relay can exploit the span by delaying its own handshakes was not tested.
+The span is now four handshakes, of which a control has the last two to date the lost messages. With `site_rtt_ms` = 600 that changed little: 23 of 36 droppers stay, against 25. A sample then costs 20 messages, of which 11 are in flight
+at its close, and the sentinel affords about 140 for each dropper and epoch. Whether a relay can exploit the span by delaying its own handshakes was not tested.
 
 **Test.** `TestPeriodicSilenceIsEjectedDespiteSlowHandshakes` in internal/sim/trials, an expected failure in virtual time.

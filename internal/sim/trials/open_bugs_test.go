@@ -134,6 +134,15 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 		{"random droppers", addRandomDroppers, func(result *world.Result) error {
 			return errors.Join(checkEjections(result), checkAuditShare(result))
 		}},
+		{"deep fall in load", func(config *world.Config) {
+			config.Scenario.Run.WarmupS = config.Scenario.Run.EpochS
+			addRandomDroppers(config)
+			addLoadChange(config.Scenario, 0.03, config.Scenario.Run.DurationS)
+		}, checkAuditShare},
+		{"billed liars", func(config *world.Config) {
+			addRandomDroppers(config)
+			config.Scenario.Cartel.SubscriberShare, config.Scenario.Cartel.BilledFraction = 0.15, 1
+		}, func(result *world.Result) error { return errors.Join(checkEjections(result), checkAuditShare(result)) }},
 		{"unreachable relay", addUnreachableRelay, checkEjections},
 		{"no sentinel", removeSentinel, checkHonestDeposits},
 		{"allowed loss while the load rises", func(config *world.Config) {
@@ -224,6 +233,11 @@ func TestOpenBugs(t *testing.T) {
 		{"audit-traffic-exceeds-limit", func(config *world.Config) {
 			addRandomDroppers(config)
 			addLoadChange(config.Scenario, 0.03, config.Scenario.Run.DurationS)
+		}, checkAuditShare, "audit messages were"},
+		{"idle-tickets-raise-audit-budget", func(config *world.Config) {
+			addRandomDroppers(config)
+			cartel := &config.Scenario.Cartel
+			cartel.SubscriberShare, cartel.BilledFraction, cartel.SubscriberPlacement = 0.15, 1, scenario.PlacementHotStreams
 		}, checkAuditShare, "audit messages were"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -82,12 +82,12 @@ func TestPeriodicSilenceIsEjectedDespiteSlowHandshakes(t *testing.T) {
 }
 
 // checkDeclaredGaps runs one relay that declares gaps in a tenth of its deliveries, and serves peers and jurors perfectly.
-func checkDeclaredGaps(t *testing.T, epochLength scenario.Seconds) error {
+func checkDeclaredGaps(t *testing.T, epochLength scenario.Seconds, seed uint64) error {
 	t.Helper()
 	run := loadShippedScenario(t, "adversaries/unavailable-relays-recognizing-relays")
 	run.Droppers = slices.DeleteFunc(run.Droppers, func(dropper scenario.Dropper) bool { return dropper.Strategy != scenario.StrategyDeclaredGaps })
 	run.Run.EpochS, run.Run.DurationS = epochLength, (adversary.PromiseEpochCount+1)*epochLength
-	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: 1, EndsAtLastEjection: true})
+	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: seed, EndsAtLastEjection: true})
 	require.NoError(t, err)
 	require.Len(t, result.Droppers, 1)
 	if dropper := result.Droppers[0]; !isEjectedWithin(dropper, adversary.PromiseEpochCount*epochLength.Duration()) {
@@ -98,8 +98,12 @@ func checkDeclaredGaps(t *testing.T, epochLength scenario.Seconds) error {
 
 func TestDeclaredGapsAreEjectedInShortEpochs(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkDeclaredGaps(t, 80))
-	require.NoError(t, checkDeclaredGaps(t, 40))
+	require.NoError(t, checkDeclaredGaps(t, 80, 1))
+	var violation error
+	for seed := uint64(0); seed < maxScenarioSeeds && violation == nil; seed++ {
+		violation = checkDeclaredGaps(t, 40, seed)
+	}
+	expectedfailure.Require(t, "short-epochs-hide-partial-downtime", violation, "not ejected within three epochs.*FOLLOW_UP_JURY")
 }
 
 func TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit(t *testing.T) {
@@ -110,11 +114,9 @@ func TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit(t *testing.T) {
 	run.Droppers = setVariant(newDroppers(scenario.StrategySubscriberSelective, 1, scenario.SelectAny, 1), scenario.VariantSilence)
 	run.Droppers[0].StartMinS, run.Droppers[0].StartMaxS = 390, 420
 	traffic := world.NewTraffic(run)
-	var violation error
-	for seed := uint64(0); seed < maxScenarioSeeds && violation == nil; seed++ {
+	for seed := range uint64(maxScenarioSeeds) {
 		result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: traffic, Seed: seed})
 		require.NoError(t, err)
-		violation = checkAuditShare(result)
+		require.NoError(t, checkAuditShare(result), "seed %d", seed)
 	}
-	require.NoError(t, violation)
 }

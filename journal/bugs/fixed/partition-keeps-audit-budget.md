@@ -26,7 +26,7 @@ is about 0.15 points below real processes. Nothing tells the ledger how many sub
 A capacity that follows the confirmed deliveries, no samples of absent relays, and both together each left 1.07% to 1.31% in a harsher model, from 1.14% to
 1.27%. The sentinel spent its savings when the partition healed.
 
-On real processes the samples also [cost more than they are charged](../backlog-samples-exceed-audit-budget.md) when a partition heals. A further run on a busy machine reached 1.29% in the three epochs that cover the heal and the short partitions, and 0.86% in the first three.
+On real processes the samples also [cost more than they are charged](backlog-samples-exceed-audit-budget.md) when a partition heals. A further run on a busy machine reached 1.29% in the three epochs that cover the heal and the short partitions, and 0.86% in the first three.
 
 **Fix.** [The audit pool](../../audit-pool.md) credits only the deliveries that a publisher and an issuer still confirm, less the share of absent relays in a shared outage. Standbys
 share it. Nobody samples a relay that is absent in a shared outage.

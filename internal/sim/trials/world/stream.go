@@ -227,6 +227,8 @@ func (w *world) publishFrame(published *stream, messageCount int) {
 		second, receiverCount := &w.result.Seconds[w.now/time.Second], w.countReceivers(published)
 		second.Deliveries += receiverCount * float64(messageCount)
 		second.DeliveryBytes += receiverCount * published.getBatchSize(messageCount)
+	} else if w.now < 0 {
+		w.result.WarmupDeliveries[(w.now-time.Duration(w.traffic.firstSecond)*time.Second)/time.Second] += published.subscriberCount * float64(messageCount)
 	}
 	if published.messageCount += uint64(messageCount); w.isPublisherInMinority(published) {
 		return

@@ -94,6 +94,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		relaysByID:  []*relay{nil},
 	}
 	w.result, w.withholdingLimit = newResult(int(w.scenario.Run.DurationS)), float64(w.audience.GetWithholdingLimit())
+	w.result.WarmupDeliveries = make([]float64, -w.traffic.firstSecond)
 	if err := w.startLedger(); err != nil {
 		return nil, err
 	}

@@ -1,10 +1,8 @@
 # A silent relay raises a small network's audit traffic over 1%
 
-Status: open
+Status: fixed
 
-Known issue (Droppers): Audit traffic reaches 1.2% in a network of 10 to 40 relays of which one serves nobody, mostly without a sentinel.
-
-**Found by.** The trials of the [counting juries](../counting-jury.md).
+**Found by.** The trials of the [counting juries](../../counting-jury.md).
 
 **Promise.** Audit messages stay under 1% of the deliveries of any three epochs.
 
@@ -20,6 +18,7 @@ Other seeds, some with 5 to 7 relays for each stream, reached 1.17% without a se
 **Cause** (read, not traced). Panels, peers, reports and receipts each have a bound of their own, and nothing bounds their sum. One relay is a large part of so small a network, and its
 subscribers' reports and receipts come on top of the juries.
 
-**Not built.** One prepaid budget for all audit messages.
+**Fix.** Each peer could owe 180 messages, ten times its budget here, and the panels' overdrafts were forgiven. A peer now stays within its share of every three epochs, and
+[the pool](../../audit-pool.md) is charged for overdrafts and for receipts.
 
-**Test.** `TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit` in internal/sim/trials, an expected failure in virtual time.
+**Test.** `TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit` in internal/sim/trials.

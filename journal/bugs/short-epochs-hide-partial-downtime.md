@@ -1,8 +1,10 @@
 # Short epochs leave no follow-up window for partial downtime
 
-Status: fixed
+Status: open
 
-**Found by.** A comparison of rules 3 with the [counting juries](../../counting-jury.md) in `unavailable-relays-recognizing-relays`. Its `declared_gaps` dropper was ejected in 8 of 8 runs, and now in none.
+Known issue (Droppers): With epochs of 40 s, a relay that declares gaps and serves jurors outlasts three epochs in about three runs of ten.
+
+**Found by.** A comparison of rules 3 with the [counting juries](../counting-jury.md) in `unavailable-relays-recognizing-relays`. Its `declared_gaps` dropper was ejected in 8 of 8 runs, and now in none.
 
 **Promise.** A relay that drops at least 10% is ejected within three epochs.
 
@@ -16,7 +18,9 @@ Status: fixed
 Both records together thus have `T - 10 s`. Each must prove the loss at 1e-7 without its worst restart, of `T/20 + 5 s`. At `T` = 40 s the restarts take 14 s of the 30, and leave 8 s for each proof.
 Two juries that count misses share the same time, so other partial downtime also stays.
 
-**Fix.** A third record, between the two, lengthens the window; see [time-to-ejection](../../time-to-ejection.md). Partial path faults in short epochs belong to
-[scenarios-miss-droppers](../scenarios-miss-droppers.md).
+**Partial fix.** A third record, between the two, lengthens the window; see [time-to-ejection](../time-to-ejection.md). Partial path faults in short epochs belong to
+[scenarios-miss-droppers](scenarios-miss-droppers.md).
 
-**Test.** `TestDeclaredGapsAreEjectedInShortEpochs` in internal/sim/trials.
+At `T` = 80 s none of 32 seeds then misses the relay, and at 40 s 9 still do.
+
+**Test.** `TestDeclaredGapsAreEjectedInShortEpochs` in internal/sim/trials, an expected failure at 40 s.

@@ -1,17 +1,15 @@
 # Samples of a relay that catches up cost more than their budget is charged
 
-Status: open
+Status: fixed
 
-Known issue (Droppers): Audit traffic exceeds 1% while relays catch up after a partition or an overload: 1.3% in `ledger-faults`, and in one of four runs of `reference`.
-
-**Found by.** The scenario `ledger-faults` on real processes, which exited with 1 at 1.27%. An [earlier run](../single-machine-runs.md) had 0.91%.
+**Found by.** The scenario `ledger-faults` on real processes, which exited with 1 at 1.27%. An [earlier run](../../single-machine-runs.md) had 0.91%.
 
 **Promise.** Audit messages stay under 1% of the deliveries of any three epochs.
 
 **Symptom.** The 2 s after a partition healed carried 4,467 audit messages, against about 60 before the partition. Of those, 3,223 were deliveries to samples. With only the scenario's two partitions,
 on a busy machine, two runs reached 1.37% and 1.48%, and one of a889453 0.99%. The meter has not changed since then.
 
-`reference` reached 1.32% in [one run in which deliveries were late](slow-handshakes-hide-periodic-silence.md), and 0.83% to 0.99% in three on a machine with no other work. Its excess was mostly deliveries to samples too:
+`reference` reached 1.32% in [one run in which deliveries were late](../slow-handshakes-hide-periodic-silence.md), and 0.83% to 0.99% in three on a machine with no other work. Its excess was mostly deliveries to samples too:
 
 | messages of the whole run | a889453, 0.80% | 7b5df67c, 1.32% | 7bd1f7f3, 0.83% to 0.99% |
 |---|---|---|---|
@@ -33,7 +31,7 @@ Logs of each sample's charge, and of each delivery at the relays' sockets, showe
 
 a889453 has the same rule, and presumably left more of its budget unspent. The sentinel now also samples every relay in turn, and peers audit while they reach no sentinel. Their parts of the rise were not measured.
 
-**Not fixed.** Charging an estimate of the backlog would let a dropper raise a sample's cost about fivefold with an old head in its acknowledgement, and so slow its own conviction. The sample cannot tell that from a relay that catches up.
-It would also leave about 1.15% to 1.2% in the two runs, by subtraction: with epochs of 20 s, a partition's loss reports and their forwarding take about 0.2%. No change was run.
+**Fix.** A sentinel pays for the old batches that it reads. For those that it leaves unread it pays what the relay's next acknowledgement shows that it has caught up, up to the ticket's limit.
+A relay that inflates its samples that way slows only its own. Peers and seats pay for no backlog, because the sampled relay could use up their few messages.
 
-**Test.** `TestSampleChargesTheBacklogOfARelayThatCatchesUp` in internal/audit, an expected failure, shows the missing charge. The trials model no backlog.
+**Test.** `TestSampleChargesTheBacklogOfARelayThatCatchesUp` and `TestRelayThatInflatesItsSamplesSpendsOnlyItsOwnRate` in internal/audit.
