@@ -17,12 +17,15 @@ after the retention time, without a warning. Relays store nothing on disk, canno
 
 None but the last was built. [The protocol](../docs/protocol.md#last-values) has its rules.
 
-## What the design review changed
+## What the reviews changed
 
 | First design | Fault | Now |
 |---|---|---|
-| A subscriber may ask for the key of any old hour | A relay records a year of ciphertext, and buys a token for one minute. | The issuer asks a majority of the relays where the stream ends, and grants two hours. |
+| A subscriber may ask for the key of any old hour | A relay records a year of ciphertext, and buys a token for one minute. | The issuer asks the relays where the stream ends, and grants two hours. |
 | The subscriber shows a head proof instead | A crashed publisher has no end on the ledger, so any old heartbeat would pass. | As above |
+| The issuer takes the first majority to answer | Three colluders of five answer first, with a frame of any hour. | It waits for every relay. |
+| An error in the middle of the suffix returns the values so far | They may be replaced, and the cursor skipped their successors. | It returns none. |
+| A successor repeats all values at once | A job that publishes one message sends 1 MiB to every subscriber. | It repeats as many bytes as it publishes. |
 | A gap inside the suffix discards the values before it | Every crash puts an uncertain gap there. | Nothing is discarded. |
 | A successor publishes while it fetches the values | A job that exits at once never merges them, and deletions need tombstones. | `Publish` waits for the fetch. |
 | It takes whatever one relay sends | The relay omits an update, and the successor signs the old value for ever. | Only batches that lead up to *previous* without an omission count. |
@@ -40,6 +43,7 @@ a stream must flow wherever publisher, relay and subscriber reach each other.
 ## Known costs
 
 - A relay can tell a start at the latest from an auditor's, as it could before.
+- If every relay that answers an issuer colludes, it can show an old frame, and get the keys of any past hour for an admitted account.
 - A join while a publisher repeats values after hours of silence may lack their keys. It gets a gap after 15 s.
 - On a busy stream a backup's proof is often the best, and the subscriber then repairs the part of the suffix that its primary is still sending.
 - The values, up to 1 MiB a stream, do not count toward the publisher's `BufferSize`.

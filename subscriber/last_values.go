@@ -20,16 +20,15 @@ type lastValues struct {
 	unread     []Message
 }
 
-// finish reports whether v exists and was unfinished.
-func (v *lastValues) finish(isSelected func(subject string) bool) bool {
+// finish follows the message end. Before it, any value may still be replaced. v may be nil.
+func (v *lastValues) finish(isSelected func(subject string) bool) {
 	if v == nil || v.isFinished {
-		return false
+		return
 	}
 	values := slices.AppendSeq([]Message{v.last}, maps.Values(v.bySubject))
 	values = slices.DeleteFunc(values, func(value Message) bool { return value.Sequence == 0 || !isSelected(value.Subject) })
 	slices.SortFunc(values, func(left, right Message) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	v.isFinished, v.bySubject, v.unread = true, nil, slices.CompactFunc(values, func(left, right Message) bool { return left.Sequence == right.Sequence })
-	return true
 }
 
 // takeLastValue is takeMessage until it has returned errLive.

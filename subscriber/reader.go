@@ -171,8 +171,6 @@ func (s *Subscription) pollMessage() (_ Message, exists bool, _ error) {
 		}
 		if gap, isGap := errors.AsType[*GapError](err); isGap {
 			err = reader.acceptGap(gap)
-		} else if err != nil && reader.lastValues.finish(reader.isSelected) {
-			continue
 		} else if err != nil {
 			err = cmp.Or(reader.takeEarlyGap(), err) // takeBatch repeats a final error.
 		}

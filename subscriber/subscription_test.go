@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
@@ -159,4 +160,21 @@ func TestUntrustedIssuerEndsAnExpiredSubscription(t *testing.T) {
 	cancel()
 	_, err := f.Next(nonBlocking)
 	require.ErrorIs(t, err, ErrUntrusted)
+}
+
+func TestEndBeforeTheLastValuesAreCompleteReturnsNone(t *testing.T) {
+	f := newFixture(t)
+	f.applyGrant(f.message, nil)
+	frame := wiretest.Stream{Key: identity.GenerateKey()}.StartFirstRun().SignMessages(time.Now(), wire.Message{Subject: "a", Payload: []byte("replaced"), IsRetained: true})
+	header, _ := frame.DecodeHeader()
+	<-f.started
+	f.mutex.Lock()
+	f.reader = reader{patterns: []wire.Pattern{{}}}
+	f.reader.start(0, header.GetHead()+1, true)
+	f.queue.push(delivery{header: header, frame: frame, hasKey: true})
+	f.mutex.Unlock()
+	f.applyGrant(nil, issuerclient.ErrRevoked)
+	_, err := f.Next(t.Context())
+	require.ErrorIs(t, err, ErrDenied)
+	require.Zero(t, f.GetCursor())
 }

@@ -134,12 +134,16 @@ func TestLastValuesJoinTheLiveFeedWithoutAGapOrDuplicate(t *testing.T) {
 	require.NoError(t, publishing.Wait())
 }
 
+func (n *testNetwork) newPastStream() wiretest.Stream {
+	network := n.ledger.Client.NetworkID()
+	return wiretest.Stream{Key: n.publisherConfig.Key, Network: network, Scope: protocol.GetStreamScope(network, n.getRoute()), ID: n.stream}
+}
+
 // publishInThePast gives every relay the run of a publisher that crashed at lastAt. Its values are of that hour and the one before.
 func (n *testNetwork) publishInThePast(lastAt time.Time) {
-	key, route, network := n.publisherConfig.Key, n.getRoute(), n.ledger.Client.NetworkID()
+	key, stream := n.publisherConfig.Key, n.newPastStream()
 	secret, err := payloadkey.NewPublisherSecret(key, n.sponsor.ServiceKey.Public())
 	require.NoError(n.t, err)
-	stream := wiretest.Stream{Key: key, Network: network, Scope: protocol.GetStreamScope(network, route), ID: n.stream}
 	run := stream.StartRun(wire.Run{Generation: wire.GetMinGeneration(lastAt.Add(-time.Hour)), ID: 1}, 0, false)
 	frames := wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{uint32(n.stream)}})
 	builder := wire.BatchBuilder{RetainedAfter: run.GetNextHeader().FirstSequence - 1}
@@ -164,7 +168,24 @@ func TestIssuerGrantsTheKeysOfOldLastValuesAndNoOtherOldKey(t *testing.T) {
 	t.Parallel()
 	n, lastAt := newIdleNetwork(t, networkOptions{}), time.Now().Add(-100*time.Hour)
 	n.publishInThePast(lastAt)
+	// A majority answers first, with a frame that it recorded two hours earlier.
+	recorded := n.newPastStream()
+	recorded.KeyID = payloadkey.ID(payloadkey.GetHour(lastAt) - 2)
+	run := recorded.StartFirstRun()
+	proof := wire.NewHeadProof(run.SignPayloads(lastAt.Add(-2*time.Hour), "recorded"))
 	require.Equal(t, []string{"old.0=0-0", "old.1=0-0"}, n.readLastValues())
+	n.stopIssuers()
+	for id, liar := range n.relays {
+		liar.setFilter(func(frame wire.Frame) []byte {
+			if frame.Type() == wire.TypeSubscribeAck && id <= relayCount/2+1 {
+				return wire.EncodeControl(wire.TypeSubscribeAck, &apiv1.SubscribeAck{HeadProof: proof})
+			}
+			time.Sleep(200 * time.Millisecond)
+			return frame
+		})
+	}
+	n.startIssuers(0)
+	n.waitForIssuers()
 
 	pool, lastHour := issuerclient.NewPool(nil), payloadkey.GetHour(lastAt)
 	defer pool.Close()

@@ -21,7 +21,7 @@ const (
 	maxCachedFrames   = 1 << 16
 )
 
-// lastFrameCache holds what a majority of each stream's relays has shown as its last frame.
+// lastFrameCache holds each stream's last frame, as its relays have shown it.
 type lastFrameCache struct {
 	mutex  sync.Mutex
 	frames *lru.Cache[protocol.StreamScope, *lastFrame]
@@ -58,7 +58,7 @@ func (i *Issuer) deriveLastValueKeys(ctx context.Context, route *apiv1.StreamRou
 	if !last.isFetching && now.Sub(last.triedAt) >= lastFrameInterval {
 		last.isFetching = true
 		go func() {
-			header, isKnown := i.fetchMajorityHeader(context.WithoutCancel(ctx), route)
+			header, isKnown := i.fetchLatestHeader(context.WithoutCancel(ctx), route)
 			cache.mutex.Lock()
 			defer cache.mutex.Unlock()
 			if last.isFetching, last.triedAt = false, i.getTime(); isKnown {
@@ -69,10 +69,12 @@ func (i *Issuer) deriveLastValueKeys(ctx context.Context, route *apiv1.StreamRou
 	return nil
 }
 
-// fetchMajorityHeader returns the latest frame among those of the first majority to answer. A relay can conceal a frame but not forge one.
-func (i *Issuer) fetchMajorityHeader(ctx context.Context, route *apiv1.StreamRoute) (latest wire.Header, isKnown bool) {
+// fetchLatestHeader requires frames from a majority, and waits for every relay. One can conceal a frame but not forge one, so a
+// single honest answer decides.
+func (i *Issuer) fetchLatestHeader(ctx context.Context, route *apiv1.StreamRoute) (latest wire.Header, isKnown bool) {
 	_ = i.lastFrames.slots.Acquire(ctx, 1) // ctx does not end.
-	defer i.lastFrames.slots.Release(1)
+	releaseSlot := sync.OnceFunc(func() { i.lastFrames.slots.Release(1) })
+	defer releaseSlot()
 	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
 	headers := make(chan wire.Header, len(route.GetRelays()))
@@ -92,9 +94,9 @@ func (i *Issuer) fetchMajorityHeader(ctx context.Context, route *apiv1.StreamRou
 				latest = header
 			}
 		}
-		if answerCount > protocol.CountRelays(route)/2 {
-			return latest, true
+		if isKnown = answerCount > protocol.CountRelays(route)/2; isKnown {
+			releaseSlot() // A silent relay must not hold back other streams.
 		}
 	}
-	return latest, false
+	return latest, isKnown
 }

@@ -2,18 +2,22 @@ package publishercore
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
+// inheritedOffset makes a value due for a repeat, because this publisher cannot resend it to an empty relay before that.
+const inheritedOffset = math.MinInt64 / 2
+
 // inheritance is the range (after, until] that holds the predecessor's last values. It is zero once they are known.
 type inheritance struct {
 	after, until protocol.Sequence
-	// missingUntil ends the part that no relay has supplied. messages are those above it, in order.
+	// missingUntil ends the part that no relay has supplied. values are those above it, in order.
 	missingUntil protocol.Sequence
-	messages     []wire.Message
+	values       []lastValue
 }
 
 func (v *lastValues) isInheriting() bool { return v.inherited.until != 0 }
@@ -47,7 +51,7 @@ func (s *Stream) GetInheritedRange() (after, until protocol.Sequence) {
 func (s *Stream) HandleInheritedBatches(frames []wire.Frame) {
 	inherited := &s.values.inherited
 	var decrypter wire.Decrypter
-	var earlier []wire.Message
+	var earlier []lastValue
 	for _, frame := range slices.Backward(frames) {
 		header, err := s.config.Verifier.VerifyFrame(frame)
 		if err != nil || header.Type != wire.TypeBatch || header.GetHead() != inherited.missingUntil || inherited.missingUntil <= inherited.after {
@@ -61,32 +65,30 @@ func (s *Stream) HandleInheritedBatches(frames []wire.Frame) {
 		if header.GetHead() == inherited.until {
 			inherited.after = cmp.Or(header.RetainedAfter, inherited.until)
 		}
-		var retained []wire.Message
+		var retained []lastValue
 		for message, exists := messages.TakeMessage(); exists; message, exists = messages.TakeMessage() {
 			if message.IsRetained && message.Sequence > inherited.after {
 				message.Origin = cmp.Or(message.Origin, wire.Origin{Sequence: message.Sequence, PublishedAtMicros: header.PublishedAtMicros})
-				retained = append(retained, message)
+				retained = append(retained, lastValue{repeat: message, position: message.Sequence, offset: inheritedOffset, hour: header.KeyID.GetHour()})
 			}
 		}
 		slices.Reverse(retained)
 		earlier, inherited.missingUntil = append(earlier, retained...), header.Previous
 	}
 	slices.Reverse(earlier)
-	if inherited.messages = append(earlier, inherited.messages...); inherited.missingUntil <= inherited.after {
+	if inherited.values = append(earlier, inherited.values...); inherited.missingUntil <= inherited.after {
 		s.EndInheritance()
 	}
 }
 
-// EndInheritance lets Publish continue with the values that have arrived. The next message repeats them all.
+// EndInheritance lets Publish continue with the values that have arrived.
 func (s *Stream) EndInheritance() {
 	inherited := s.values.inherited
 	if inherited.missingUntil > inherited.after {
 		s.addWarning("retained values are dropped, because no relay has readable messages after sequence %d through %d", inherited.after, inherited.missingUntil)
 	}
-	for _, message := range inherited.messages {
-		if value := s.values.setValue(message); value != nil {
-			value.position = message.Sequence
-		}
+	for _, value := range inherited.values {
+		s.values.setValue(value)
 	}
 	s.values.inherited, s.actions.HasProgress = inheritance{}, true
 }

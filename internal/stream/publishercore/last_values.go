@@ -1,6 +1,7 @@
 package publishercore
 
 import (
+	"bytes"
 	"container/list"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ type lastValues struct {
 	// ordered has the *lastValue of each subject, by position.
 	ordered list.List
 	size    int
-	// offset counts the bytes of the messages that were published beside the values.
+	// offset counts the bytes of the batches that were published beside the values.
 	offset int64
 	// inherited is the predecessor's suffix until its values are known.
 	inherited inheritance
@@ -49,21 +50,20 @@ type lastValue struct {
 
 func (v *lastValues) getOldest() *lastValue { return v.ordered.Front().Value.(*lastValue) }
 
-// setValue takes a retained message, whose payload it copies, and returns nil for a removal.
-func (v *lastValues) setValue(message wire.Message) *lastValue {
-	if element := v.bySubject[message.Subject]; element != nil {
+// setValue copies the payload. An empty one removes the subject.
+func (v *lastValues) setValue(value lastValue) {
+	subject := value.repeat.Subject
+	if element := v.bySubject[subject]; element != nil {
 		v.size -= v.ordered.Remove(element).(*lastValue).repeat.GetSize()
-		delete(v.bySubject, message.Subject)
+		delete(v.bySubject, subject)
 	}
-	if len(message.Payload) == 0 {
-		return nil
+	if len(value.repeat.Payload) == 0 {
+		return
 	} else if v.bySubject == nil {
 		v.bySubject = map[string]*list.Element{}
 	}
-	value := &lastValue{repeat: message}
-	value.repeat.Payload = append([]byte(nil), message.Payload...)
-	v.bySubject[message.Subject], v.size = v.ordered.PushBack(value), v.size+value.repeat.GetSize()
-	return value
+	value.repeat.Payload = bytes.Clone(value.repeat.Payload)
+	v.bySubject[subject], v.size = v.ordered.PushBack(&value), v.size+value.repeat.GetSize()
 }
 
 func (v *lastValues) markOverdue() {
@@ -77,6 +77,7 @@ func (v *lastValues) sealBatch(after protocol.Sequence, networkTime time.Time) p
 	if v.ordered.Len() == 0 {
 		return 0
 	}
+	v.offset += wire.BatchOverhead
 	for element := v.ordered.Back(); element != nil && element.Value.(*lastValue).position > after; element = element.Prev() {
 		if origin := &element.Value.(*lastValue).repeat.Origin; origin.PublishedAtMicros == 0 {
 			origin.PublishedAtMicros = networkTime.UnixMicro()
@@ -101,9 +102,7 @@ func (s *Stream) publishBesideValues(now time.Time, message wire.Message) (proto
 	s.repeatValues(now, networkTime, message.GetSize())
 	repeat.Origin.Sequence = s.addMessage(now, message)
 	if v.offset += int64(message.GetSize()); message.IsRetained {
-		if value := v.setValue(repeat); value != nil {
-			value.position, value.offset, value.hour = repeat.Origin.Sequence, v.offset, payloadkey.GetHour(networkTime)
-		}
+		v.setValue(lastValue{repeat: repeat, position: repeat.Origin.Sequence, offset: v.offset, hour: payloadkey.GetHour(networkTime)})
 	}
 	return repeat.Origin.Sequence, nil
 }

@@ -141,3 +141,18 @@ func TestRetainedValuesAreBounded(t *testing.T) {
 	p.retainValue("1", "")
 	p.retainValue("further", string(payload))
 }
+
+func TestShortRunRepeatsFewInheritedValues(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	for index := range 100 {
+		first.retainValue(fmt.Sprint(index), "value")
+	}
+	first.closeCleanly()
+	p := w.startPublisher()
+	p.HandleInheritedBatches(w.copyBatches())
+	p.retainValue("next", "value")
+	require.Equal(t, 2, p.countMessages())
+	values, _ := p.readLastValues()
+	require.Len(t, values, 101)
+}

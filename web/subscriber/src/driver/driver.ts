@@ -111,7 +111,7 @@ export class Driver {
         this.observeState();
         const isLast = batches.length === 0 && this.core.hasEnded;
         if (isLast) {
-          batches.push(Promise.resolve({ kind: "backlog-end" }));
+          batches.push(Promise.resolve({ kind: "end" }));
         } else if (batches.length === 0) {
           this.idleCursor = this.reader.cursor;
           await this.changed.wait();

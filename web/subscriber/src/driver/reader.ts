@@ -12,8 +12,8 @@ export type BacklogEnd = { kind: "backlog-end" };
 /** Follows the last values. */
 export type Live = { kind: "live" };
 type Batch = { kind: "batch"; header: Header; relayId: number; messages: BatchMessage[] };
-/** A skipped batch precedes the option since. */
-export type Delivery = Batch | Gap | BacklogEnd | { kind: "skipped"; header: Header };
+/** A skipped batch precedes the option since. The end of the subscription leaves unfinished last values unreturned, because any may be replaced. */
+export type Delivery = Batch | Gap | BacklogEnd | { kind: "end" } | { kind: "skipped"; header: Header };
 
 /** Selects the messages and gaps that the application gets, as the Go subscriber's reader does. */
 export class Reader {
@@ -49,7 +49,7 @@ export class Reader {
       yield* this.finishLastValues();
     } else if (delivery.kind === "batch") {
       yield* this.readBatch(delivery);
-    } else {
+    } else if (delivery.kind === "gap") {
       // The range of an uncertain gap can include messages that are still to come.
       if (!delivery.isUncertain && this.cursor !== 0n) this.cursor = getHigher(this.cursor, delivery.through);
       yield delivery;
