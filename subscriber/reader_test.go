@@ -2,13 +2,16 @@ package subscriber
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 )
 
 func TestSinceDropsOnlyAGapThatALaterBatchProvesToBeEarlier(t *testing.T) {
@@ -30,4 +33,21 @@ func TestRetriesRepeatNoErrorEvent(t *testing.T) {
 		reported = append(reported, failures.addFailure(err))
 	}
 	require.Equal(t, []bool{true, false, false, false, true}, reported)
+}
+
+// The core may deliver live batches in the same step as the last values, and so before their end's marker.
+func TestLiveMessageEndsTheLastValuesAndFollowsThem(t *testing.T) {
+	frame := wiretest.Stream{Key: identity.GenerateKey()}.StartFirstRun().SignMessages(time.Now(),
+		wire.Message{Subject: "a", Payload: []byte("replaced"), IsRetained: true}, wire.Message{Subject: "a", Payload: []byte("last"), IsRetained: true},
+		wire.Message{Subject: "a", Payload: []byte("live"), IsRetained: true})
+	header, _ := frame.DecodeHeader()
+	r := reader{patterns: []wire.Pattern{{}}}
+	r.start(0, header.FirstSequence+1, true)
+	require.NoError(t, r.openBatch(delivery{header: header, frame: frame}))
+	for _, expected := range []string{"last", "", "live"} {
+		message, _, err := r.takeMessage()
+		require.Equal(t, expected, string(message.Payload))
+		require.Equal(t, expected == "", errors.Is(err, errLive))
+		require.Equal(t, max(message.Sequence, header.FirstSequence+1), r.cursor)
+	}
 }
