@@ -57,3 +57,16 @@ func (g *eventGate) waitForSpareTime(ctx context.Context, mayWait func() bool) e
 	}
 	return nil
 }
+
+// lockWithSlot locks the subscription for a holder of a slot, and reports whether that still has it. No slot is held during a wait
+// for the application or its logger.
+func (s *Subscription) lockWithSlot() (hasSlot bool) {
+	isLocked := s.mutex.TryLock()
+	if isLocked && !s.queue.isPaused {
+		return true
+	}
+	if processGate.releaseSlot(); !isLocked {
+		s.mutex.Lock()
+	}
+	return false
+}

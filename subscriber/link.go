@@ -129,13 +129,10 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEvent) {
 	processGate.acquireSlot()
 	event.Frame = bytes.Clone(event.Frame)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queue.isPaused {
-		processGate.releaseSlot()
-	} else {
+	if s.lockWithSlot() {
 		defer processGate.releaseSlot()
 	}
+	defer s.mutex.Unlock()
 	for s.queue.isPaused && event.Kind != subscribercore.LinkQueued && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
 		s.queue.resumed.Wait()
 	}

@@ -123,8 +123,9 @@ func (s *Subscription) start(ctx context.Context) error {
 
 func (s *Subscription) handleTimer() {
 	processGate.acquireLastSlot()
-	defer processGate.releaseSlot()
-	s.mutex.Lock()
+	if s.lockWithSlot() {
+		defer processGate.releaseSlot()
+	}
 	defer s.mutex.Unlock()
 	s.timerAt = time.Time{}
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventTick})

@@ -604,7 +604,7 @@ func (x *RepairData) GetFrame() []byte {
 type RepairEnd struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The relay's head. Messages above it may still reach the relay; missing ones up to it only from its peers.
+	// The relay's head, or the start of a gap that is being filled. Messages above it may still reach the relay.
 	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

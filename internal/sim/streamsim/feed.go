@@ -98,5 +98,5 @@ func (f *feed) sendRepair(after, until protocol.Sequence) {
 			f.sendFrame(subscribercore.LinkRepairData, frame)
 		}
 	}
-	f.sendEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkRepairEnd, Head: log.GetHead()})
+	f.sendEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkRepairEnd, Head: log.GetRepairHead(after, until, protocol.NewTimestamp(f.relay.now))})
 }

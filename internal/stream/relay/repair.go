@@ -11,15 +11,17 @@ func (f *feed) queueRepair(request *apiv1.Repair) error {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "client has over %d unanswered repairs", wire.MaxPendingRepairs)
 	}
 	f.shard.counters.RepairRequestCount++
-	head := f.stream.readView(maxSequence, maxSequence).head
+	st, after, until := f.stream, protocol.Sequence(request.GetAfterSequence()), protocol.Sequence(request.GetUntilSequence())
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
 	f.repairs = append(f.repairs, pendingRepair{
-		requestID: request.GetRequestId(), head: head,
-		cursor: protocol.Sequence(request.GetAfterSequence()), until: min(protocol.Sequence(request.GetUntilSequence()), head),
+		requestID: request.GetRequestId(), cursor: after, until: min(until, st.log.GetHead()),
+		head: st.log.GetRepairHead(after, until, protocol.NewTimestamp(st.server.config.Now())),
 	})
 	return nil
 }
 
-// pendingRepair is the rest, (cursor, until], of a Repair that arrived when the stream was at head.
+// pendingRepair is the rest, (cursor, until], of a Repair, and the head that its RepairEnd states.
 type pendingRepair struct {
 	requestID           uint64
 	cursor, until, head protocol.Sequence

@@ -2,6 +2,7 @@ package relaycore
 
 import (
 	"fmt"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -18,6 +19,18 @@ func (l *Log) NewStreamAck(needsProof bool) *apiv1.StreamAck {
 		ack.SubscriberCursor = uint64(l.subscriberCursor)
 	}
 	return ack
+}
+
+// fillDelay covers the time from a gap to the first batch that the publisher or a peer sends for it.
+const fillDelay = 2 * time.Second
+
+// GetRepairHead returns RepairEnd.head for a Repair of (after, until]. While a gap of that range may be about to be filled, as
+// after a move, that is the start of the gap, so that the client asks again before it gives the messages up.
+func (l *Log) GetRepairHead(after, until protocol.Sequence, now protocol.Timestamp) protocol.Sequence {
+	if gap, isFound := l.FindGap(after); isFound && gap.After < until && now.Sub(l.gapsChangedAt) < fillDelay {
+		return gap.After
+	}
+	return l.head
 }
 
 // RecordCursor takes the start of a subscriber's feed. It reports whether the publisher must learn of it at once, because it

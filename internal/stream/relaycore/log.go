@@ -23,6 +23,8 @@ type Log struct {
 	isHeadCurrent bool
 	// resent is the last range that a publisher has sent again without an omission.
 	resent Gap
+	// gapsChangedAt is when a gap last opened or shrank.
+	gapsChangedAt protocol.Timestamp
 }
 
 // Outcome is what Append does with a frame.
@@ -69,10 +71,12 @@ func (l *Log) Append(header wire.Header, frame wire.Frame, now protocol.Timestam
 	case Duplicate, Superseded:
 		return outcome
 	case Filled:
+		l.gapsChangedAt = now
 		l.shrinkGap(header)
 		l.insertBatch(header, frame, now)
 		return outcome
 	case AcceptedAfterGap:
+		l.gapsChangedAt = now
 		l.appendGap(Gap{After: l.head, Until: header.Previous})
 	}
 	if header.Type == wire.TypeBatch {

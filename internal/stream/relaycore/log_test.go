@@ -133,3 +133,20 @@ func checkAgainstList(t *rapid.T) {
 func TestLogMatchesAList(t *testing.T) { rapid.Check(t, checkAgainstList) }
 
 func FuzzLogMatchesAList(f *testing.F) { f.Fuzz(rapid.MakeFuzz(checkAgainstList)) }
+
+func TestRepairIsFinalOnlyOnceItsGapHasStoppedFilling(t *testing.T) {
+	var log relaycore.Log
+	now, run := protocol.NewTimestamp(wire.MinGeneration.GetEndTime()), wiretest.Stream{Key: identity.GenerateKey()}.StartFirstRun()
+	var batches []signedFrame
+	for range 3 {
+		batches = append(batches, decodeFrame(t, run.SignPayloads(now.Time(), "a")))
+	}
+	head := batches[2].GetHead()
+	for _, index := range []int{2, 1} {
+		log.Append(batches[index].Header, batches[index].frame, now)
+		require.Zero(t, log.GetRepairHead(0, head, now.Add(time.Second)))
+		require.Equal(t, head, log.GetRepairHead(batches[index].Previous, head, now))
+		now = now.Add(time.Minute)
+		require.Equal(t, head, log.GetRepairHead(0, head, now))
+	}
+}

@@ -254,7 +254,7 @@ export type RepairEnd = Message<"streamjury.v1.RepairEnd"> & {
   requestId: bigint;
 
   /**
-   * The relay's head. Messages above it may still reach the relay; missing ones up to it only from its peers.
+   * The relay's head, or the start of a gap that is being filled. Messages above it may still reach the relay.
    *
    * @generated from field: uint64 head = 2;
    */
