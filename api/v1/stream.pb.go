@@ -1147,7 +1147,7 @@ type StreamAck struct {
 	// a run that the relay has not seen. Nothing proves it.
 	SubscriberCursor uint64 `protobuf:"varint,60,opt,name=subscriber_cursor,json=subscriberCursor,proto3" json:"subscriber_cursor,omitempty"`
 	// How long work has recently waited for the relay's processors. The publisher lengthens its batches with the delay that
-	// most relays state.
+	// three quarters of the relays state.
 	QueueDelayMs  uint32 `protobuf:"varint,62,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,8 +32,8 @@ func (s *Stream) HandleRound(now time.Time) {
 	}
 }
 
-// getSpacing returns the least time between two batches. It follows the delay that a majority of the relays states, so that no
-// minority can slow the stream.
+// getSpacing returns the least time between two batches. It follows the delay that three quarters of the relays state, because
+// colluders hold a mere majority of some routes.
 func (s *Stream) getSpacing() time.Duration {
 	delays := make([]time.Duration, 0, 32) // It stays on the stack.
 	for _, feed := range s.feeds {
@@ -41,9 +41,10 @@ func (s *Stream) getSpacing() time.Duration {
 			delays = append(delays, feed.queueDelay)
 		}
 	}
-	if len(delays) < s.getMajority() {
+	quorum := max(1, (3*len(s.feeds)+3)/4)
+	if len(delays) < quorum {
 		return 0
 	}
 	slices.Sort(delays)
-	return min(spacingFactor*delays[len(delays)-s.getMajority()], s.route.Deadline/2)
+	return min(spacingFactor*delays[len(delays)-quorum], s.route.Deadline/2)
 }

@@ -25,12 +25,12 @@ func TestBatchesLengthenWithTheDelayOfMostRelaysUpToHalfTheDeadline(t *testing.T
 		return len(w.listFrames(0, wire.TypeBatch)) - count
 	}
 	normalCount := countBatches()
-	require.Equal(t, normalCount, countBatches(math.MaxUint32, math.MaxUint32), "a minority")
-	require.InDelta(t, int(duration/(spacingFactor*5*time.Millisecond)), countBatches(math.MaxUint32, math.MaxUint32, 5), 2)
-	require.InDelta(t, int(duration/time.Second), countBatches(1000, 1000, 1000), 1)
+	require.Equal(t, normalCount, countBatches(math.MaxUint32, math.MaxUint32, math.MaxUint32), "three of five")
+	require.InDelta(t, int(duration/(spacingFactor*5*time.Millisecond)), countBatches(math.MaxUint32, math.MaxUint32, math.MaxUint32, 5), 2)
+	require.InDelta(t, int(duration/time.Second), countBatches(1000, 1000, 1000, 1000), 1)
 
 	startedAt := w.now
 	p.publishConfirmed("flushed")
 	require.Less(t, w.now.Sub(startedAt), congestedBatchInterval)
-	require.InDelta(t, normalCount, countBatches(0, 0, 0), float64(time.Second/batchInterval))
+	require.InDelta(t, normalCount, countBatches(0, 0, 0, 0), float64(time.Second/batchInterval))
 }

@@ -10,6 +10,9 @@ import (
 const (
 	// delaySampleCount probes cover two seconds.
 	delaySampleCount = 8
+	// The delay falls by at most 1/decayDivisor with each probe, so from its limit to 1 ms in 21 s. A moment without a delay
+	// would otherwise release a flood of short batches.
+	decayDivisor = 16
 	// timerResolution exceeds the delay of a probe in an idle process.
 	timerResolution = 2 * time.Millisecond
 )
@@ -51,7 +54,7 @@ func (m *delayMeter) recordSampleLocked() {
 	for _, sample := range m.samples {
 		sum += sample
 	}
-	m.mean.Store(int64(max(sum/(delaySampleCount-1)-timerResolution, 0)))
+	m.mean.Store(max(int64(min(sum/(delaySampleCount-1)-timerResolution, maintenanceInterval)), m.mean.Load()*(decayDivisor-1)/decayDivisor))
 }
 
 // getQueueDelay returns that of the slowest shard, which is 0 while the relay has spare processor time.

@@ -29,9 +29,12 @@ func TestQueueDelayIgnoresOnePauseAndCountsAProbeThatStillWaits(t *testing.T) {
 		}
 		require.Greater(t, time.Duration(meter.mean.Load()), maintenanceInterval/delaySampleCount)
 		pending()
-		for range delaySampleCount - 1 {
+		for range delaySampleCount {
+			require.Greater(t, sendProbe(0), 10*time.Millisecond)
+		}
+		for range 21 * time.Second / maintenanceInterval {
 			sendProbe(0)
 		}
-		require.Zero(t, meter.mean.Load())
+		require.Less(t, sendProbe(0), time.Millisecond)
 	})
 }
