@@ -253,7 +253,7 @@ func omitZero[Number uint32 | uint64](number Number) any {
 
 type streamURLCommand struct {
 	sponsorSelector
-	Name string `arg:"" help:"Name of the stream."`
+	Name string `arg:"" help:"Name of the stream, or a wildcard such as scores/*."`
 }
 
 func (c *streamURLCommand) Run(s *session) error {
