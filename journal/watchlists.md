@@ -35,5 +35,9 @@ A skipped batch also proves that the evicted ones are earlier, so relays keep on
 The first version lost messages silently: it dropped the gap of a replaced publisher that could still confirm messages after that time. The review found it, and
 `TestSinceDropsOnlyAGapThatALaterBatchProvesToBeEarlier` pins it.
 
-A stream has no cursor until it has reached `--since`, and the cursor file keeps the first run's time. With a cursor, an early exit printed earlier messages next time; with the
-second run's `--since 5m`, it would skip some.
+A stream's cursor stays before its first message until it has reached `--since`, and the cursor file keeps the first run's time. Otherwise an early exit would print earlier
+messages next time, or with the second run's `--since 5m` skip some.
+
+That first cursor was at first 1 for every stream, and absent under `--since`. An independent check with real processes lost messages silently with both: a stream that had no
+message yet got one and was closed while the subscriber was down, and nothing, or a new stream of the name, took its place. The first cursor is now derived from the stream's ID, in
+generation 0, so a subscribed stream always has one, and another stream's gives a possible gap. A second field would not fit into an event ID or `--after`.

@@ -88,7 +88,7 @@ type Request struct {
 	// The live messages follow them without a gap or a duplicate.
 	StartAtLatest bool
 	// Since starts with the first message that was published at or after this time. If relays may have evicted such a message,
-	// a GapError with IsUncertain comes first.
+	// a GapError with IsUncertain comes first. It is ignored if AfterSequence is a message.
 	Since time.Time
 	// LiveBackup receives the stream from two relays at all times, so that the failure of one causes no stall. It is off
 	// by default because it doubles the traffic; turn it on where a stall of a second matters. See journal/primary-and-backup.md.
@@ -109,14 +109,22 @@ func (r Request) getToken(ctx context.Context) (token string, err error) {
 	return token, nil
 }
 
+// getSince is zero once AfterSequence is a message.
+func (r Request) getSince() time.Time {
+	if isBeforeFirstRun(r.AfterSequence) {
+		return r.Since
+	}
+	return time.Time{}
+}
+
 func (r Request) getMode() (subscribercore.Mode, error) {
-	switch hasSince := !r.Since.IsZero(); {
-	case r.StartAtLatest && r.AfterSequence != 0, hasSince && (r.StartAtLatest || r.AfterSequence != 0):
-		return subscribercore.Mode{}, fmt.Errorf("StartAtLatest is %t, AfterSequence %d and Since %v, expected at most one to be set", r.StartAtLatest, r.AfterSequence, r.Since)
+	switch since := r.getSince(); {
+	case r.StartAtLatest && (r.AfterSequence != 0 || !r.Since.IsZero()):
+		return subscribercore.Mode{}, fmt.Errorf("StartAtLatest excludes AfterSequence, which is %d, and Since, which is %v", r.AfterSequence, r.Since)
 	case r.StartAtLatest:
 		return subscribercore.Mode{Start: subscribercore.StartLatest}, nil
-	case hasSince:
-		return subscribercore.Mode{Start: subscribercore.StartAfter, After: Oldest, SinceMicros: r.Since.UnixMicro()}, nil
+	case !since.IsZero():
+		return subscribercore.Mode{Start: subscribercore.StartAfter, After: Oldest, SinceMicros: since.UnixMicro()}, nil
 	case r.AfterSequence != 0:
 		return subscribercore.Mode{Start: subscribercore.StartAfter, After: r.AfterSequence}, nil
 	}

@@ -73,8 +73,8 @@ func (f *follower) subscribe(cursor Sequence) error {
 	defer f.markReady()
 	defer func() { <-w.attempts }()
 	request := w.request.Request
-	if request.Source = f.source; cursor != 0 || !f.isOriginal && request.Since.IsZero() {
-		request.AfterSequence, request.StartAtLatest, request.Since = max(cursor, Oldest), false, time.Time{}
+	if request.Source = f.source; cursor != 0 || !f.isOriginal {
+		request.AfterSequence, request.StartAtLatest = max(cursor, Oldest), false
 	}
 	ctx, cancel := context.WithTimeout(w.lifetime, w.request.Timeout)
 	defer cancel()

@@ -55,7 +55,7 @@ func (r *reader) takeLastValue() (_ Message, exists bool, _ error) {
 		}
 	}
 	if len(v.unread) <= 1 {
-		r.cursor = max(v.end, Oldest)
+		r.cursor = v.end
 	}
 	if len(v.unread) == 0 {
 		r.lastValues = nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -41,11 +42,13 @@ type reader struct {
 	patterns  []wire.Pattern
 	decrypter wire.Decrypter
 	// messages are the rest of a batch, of which those above after are due.
-	messages    wire.Messages
-	after       Sequence
-	publishedAt time.Time
-	relay       RelayID
-	cursor      Sequence
+	messages            wire.Messages
+	after               Sequence
+	publishedAt         time.Time
+	relay               RelayID
+	cursor, firstCursor Sequence
+	// hasOtherStream is true until the gap of a cursor that belongs to an earlier stream of the name is returned.
+	hasOtherStream bool
 	// since is zero once a batch has reached Request.Since. Until then earlyGap holds what is lost after the last skipped batch.
 	since    time.Time
 	earlyGap *GapError
@@ -55,11 +58,22 @@ type reader struct {
 	lastValues *lastValues
 }
 
+// getFirstCursor returns the cursor before a stream's first message. It lies in generation 0, which no run has, and differs from
+// that of another stream of the name.
+func getFirstCursor(id protocol.StreamID) Sequence {
+	return Oldest + 1 + Sequence(id)%(wire.Generation(0).GetLastSequence()-Oldest)
+}
+
+func isBeforeFirstRun(cursor Sequence) bool { return wire.GetGeneration(cursor) == 0 }
+
+// start takes the core's start. The reader has the request's cursor until then.
 func (r *reader) start(after, lastValuesEnd Sequence, isLatest bool) {
 	if isLatest {
-		r.lastValues = &lastValues{end: lastValuesEnd, bySubject: map[string]Message{}}
-	} else if r.since.IsZero() {
-		r.cursor = max(after, Oldest)
+		r.lastValues = &lastValues{end: max(lastValuesEnd, r.firstCursor), bySubject: map[string]Message{}}
+	} else if r.cursor > Oldest && isBeforeFirstRun(r.cursor) && r.cursor != r.firstCursor {
+		r.hasOtherStream = true
+	} else if r.cursor = r.firstCursor; r.since.IsZero() && !isBeforeFirstRun(after) {
+		r.cursor = after
 	}
 }
 
@@ -121,7 +135,10 @@ func (r *reader) convertMessage(next *wire.Message) Message {
 }
 
 func (r *reader) takeMessage() (_ Message, exists bool, _ error) {
-	if r.lastValues != nil {
+	if r.hasOtherStream {
+		r.hasOtherStream, r.cursor = false, r.firstCursor
+		return Message{}, false, &GapError{Through: math.MaxInt64, IsUncertain: true}
+	} else if r.lastValues != nil {
 		return r.takeLastValue()
 	}
 	for next, exists := r.messages.TakeMessage(); exists; next, exists = r.messages.TakeMessage() {
@@ -153,8 +170,8 @@ func (s *Subscription) Next(ctx context.Context) (Message, error) {
 }
 
 // GetCursor returns the AfterSequence with which a later subscription gets exactly what Next has not returned yet. It is 0
-// until Next has reached Request.Since, or has returned the last values; the same Request then applies again. Call it from the
-// goroutine that calls Next.
+// until Next has returned the last values. Until Next has reached Request.Since, pass that too. Call it from the goroutine that
+// calls Next.
 func (s *Subscription) GetCursor() Sequence { return s.reader.cursor }
 
 // pollMessage is Next without waiting, and also returns errLive.

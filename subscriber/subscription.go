@@ -80,7 +80,7 @@ func newIdleTimer(callback func()) *time.Timer { return time.AfterFunc(math.MaxI
 func newSubscription(client *Client, request Request, mode subscribercore.Mode, patterns []wire.Pattern) *Subscription {
 	s := &Subscription{
 		client: client, request: request, key: identity.GenerateKey(), logger: client.config.Logger.With("stream", request.Source.StreamName),
-		createdAt: time.Now(), started: make(chan struct{}), reader: reader{patterns: patterns, since: request.Since}, links: map[RelayID]*link{},
+		createdAt: time.Now(), started: make(chan struct{}), reader: reader{patterns: patterns, since: request.getSince(), cursor: request.AfterSequence}, links: map[RelayID]*link{},
 		core: subscribercore.NewSubscription(subscribercore.Config{Mode: mode, HasLiveBackup: request.LiveBackup, Random: rand.Float64}),
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -164,8 +164,9 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 	case subscribercore.ActionGap:
 		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
 	case subscribercore.ActionStart:
+		s.reader.firstCursor = getFirstCursor(s.grant.stream.ID)
 		s.reader.start(action.After, s.core.GetStartHead(), s.request.StartAtLatest)
-		s.isBeforeLive = s.request.StartAtLatest || !s.request.Since.IsZero()
+		s.isBeforeLive = s.request.StartAtLatest || !s.request.getSince().IsZero()
 		close(s.started)
 	case subscribercore.ActionClaim:
 		s.drawReceiptLocked(action.Relay, action.Claim)

@@ -54,6 +54,16 @@ func TestBrowserWatchlistFollowsNewStreamsAndResumes(t *testing.T) {
 	n.ledger.WaitUntil("the new stream of the name is followed", func() bool { return p.takeEvents(1)[0] == "scores/2 reopened" })
 }
 
+func TestBrowserResumeReportsAClosedOrReplacedStreamThatHadNoMessage(t *testing.T) {
+	n := newWatchedNetwork(t, "scores/closed", "scores/replaced", "scores/kept")
+	p, options := openBrowserPage(n.testNetwork), "...("+n.encodeWatchOptions(browserOptions{"streamNames": []string{"scores/*"}})+"), since: new Date(1000)"
+	require.Empty(t, evaluateScript[string](p, "openWatchlist({"+options+"})"))
+	p.runScript("window.cursors = watchlist.cursors, watchlist.close()")
+	n.replaceScores()
+	require.Empty(t, evaluateScript[string](p, "openWatchlist({"+options+", cursors})"))
+	require.ElementsMatch(t, replacedScoreEvents, p.takeEvents(len(replacedScoreEvents)))
+}
+
 func TestBrowserStartsWithOldLastValues(t *testing.T) {
 	n := newIdleNetwork(t, networkOptions{})
 	n.publishInThePast(time.Now().Add(-100 * time.Hour))

@@ -222,7 +222,8 @@ func TestSinceStartsAtItsTimeOrReportsAGap(t *testing.T) {
 
 	request.Since = lastEarly.PublishedAt.Add(time.Microsecond)
 	subscription := n.subscribeWith(request)
-	require.Zero(t, subscription.GetCursor(), "a resumed request must apply Since again")
+	request.AfterSequence = subscription.GetCursor()
+	subscription = n.subscribeWith(request) // Since still applies.
 	late := n.publishBatches(2)
 	require.Equal(t, n.requireMessages(subscription, late).Sequence, subscription.GetCursor())
 
@@ -255,4 +256,39 @@ func TestSinceSkipsOnlyWhatABatchProvesToBeEarlier(t *testing.T) {
 		return frame
 	})
 	n.requireMessages(n.subscribeWith(request), late)
+}
+
+func TestResumeReportsAClosedOrReplacedStreamThatHadNoMessage(t *testing.T) {
+	t.Parallel()
+	n := newWatchedNetwork(t, "scores/closed", "scores/replaced", "scores/kept")
+	var requests []subscriber.WatchRequest
+	for _, start := range []subscriber.Request{{}, {Since: time.Now()}, {StartAtLatest: true}} {
+		request := n.newWatchRequest("scores/*")
+		request.Since, request.StartAtLatest = start.Since, start.StartAtLatest
+		first := n.watch(request)
+		if start.StartAtLatest {
+			n.readEvents(first, 3)
+		}
+		request.Cursors = first.GetCursors()
+		first.Close()
+		requests = append(requests, request)
+	}
+	n.replaceScores()
+	for _, request := range requests {
+		require.ElementsMatch(t, replacedScoreEvents, n.readEvents(n.watch(request), len(replacedScoreEvents)))
+	}
+}
+
+var replacedScoreEvents = []string{"scores/closed closed", "scores/replaced gap", "scores/replaced new", "scores/kept 1", "scores/kept 2"}
+
+func (n *watchedNetwork) replaceScores() {
+	for _, name := range []string{"scores/closed", "scores/replaced"} {
+		n.publishScore(name, "missed")
+		n.closeScore(name)
+	}
+	n.addStream("scores/replaced")
+	n.publishScore("scores/replaced", "new")
+	n.publishScore("scores/kept", "1")
+	n.publishScore("scores/kept", "2")
+	n.ledger.WaitUntil("every issuer has the changes", func() bool { return n.countListedStreams() == issuerCount*len(n.routes) })
 }

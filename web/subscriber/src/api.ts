@@ -15,7 +15,7 @@ export interface SubscribeOptions {
   afterSequence?: bigint;
   /** Starts with the last values in their order: the stream's last message, and that of each retained subject. The live messages follow without a gap or a duplicate. */
   startAtLatest?: boolean;
-  /** Starts with the first message that was published at or after this time. If relays may have evicted such a message, an uncertain Gap comes first. */
+  /** Starts with the first message that was published at or after this time. If relays may have evicted such a message, an uncertain Gap comes first. It is ignored if afterSequence is a message. */
   since?: Date;
   /**
    * Receives the stream from two relays at all times, so that the failure of one causes no stall. It is off by default

@@ -24,7 +24,7 @@ export class Subscription implements AsyncIterable<Message | Gap> {
     return new Subscription(driver);
   }
 
-  /** The afterSequence with which a later subscription gets exactly the rest. It is 0 until the loop has reached since, or has had the last values. */
+  /** The afterSequence with which a later subscription gets exactly the rest. It is 0 until the loop has had the last values. Until it has reached since, pass that too. */
   get cursor(): bigint {
     return this.driver.reader.cursor;
   }

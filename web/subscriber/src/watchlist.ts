@@ -189,9 +189,9 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
     if (++this.attemptCount > maxPendingSubscriptions) await new Promise<void>((resolve) => this.waitingAttempts.push(resolve));
     try {
       const { streamName, cursor, isOriginal } = follower;
-      const { since, onStatus } = this.options;
+      const { onStatus } = this.options;
       const options: SubscribeOptions = { ...this.options, streamName, signal: undefined, onStatus: onStatus && ((status) => onStatus(status, streamName)) };
-      if (cursor > 0n || (!isOriginal && !since)) Object.assign(options, { afterSequence: getHigher(cursor, oldestCursor), startAtLatest: false, since: undefined });
+      if (cursor > 0n || !isOriginal) Object.assign(options, { afterSequence: getHigher(cursor, oldestCursor), startAtLatest: false });
       const driver = new Driver(parseOptions(options), await SubscriberKey.generate());
       this.lifetime.signal.throwIfAborted();
       await (follower.driver = driver).start();

@@ -250,9 +250,11 @@ export class Driver {
         return link?.requestRepair(action.after, action.until);
       case ActionKind.Report:
         return void this.receipts.signLossReport(this.createStatement(this.primaryRelayId, action.service)).then((report) => link?.sendReceipt(report));
-      case ActionKind.Start:
+      case ActionKind.Start: {
         this.isBeforeLive = true;
-        return this.reader.start(action.after, this.core.start.head);
+        const gap = this.reader.start(action.after, this.core.start.head, this.keeper.credentials.grant.stream.id);
+        return gap && this.queue.addEntry(gap);
+      }
       case ActionKind.Deliver:
         this.counters.messageCount += action.header.messageCount;
         this.counters.byteCount += action.frame.length;

@@ -2,7 +2,7 @@ import type { SubscribeOptions } from "../api.js";
 import type { Mode } from "../core/link_event.js";
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { type Duration, millisecond } from "../time.js";
-import { maxSequence, oldestCursor } from "../wire/sequence.js";
+import { getGeneration, maxSequence, oldestCursor } from "../wire/sequence.js";
 import { parsePattern, type Pattern } from "../wire/subject.js";
 
 const defaultOpenTimeoutMs = 20_000;
@@ -47,9 +47,8 @@ function parseMode({ afterSequence = 0n, startAtLatest, since }: SubscribeOption
   // A number has already lost the low bits of a sequence number.
   checkOption(typeof afterSequence === "bigint" && afterSequence >= 0n && afterSequence <= maxSequence, "afterSequence", afterSequence, "the bigint of a message");
   checkOption(!startAtLatest || afterSequence === 0n, "afterSequence", afterSequence, "none with startAtLatest");
-  const isOnlyStart = !startAtLatest && afterSequence === 0n;
-  checkOption(since === undefined || (since instanceof Date && !Number.isNaN(since.getTime()) && isOnlyStart), "since", since, "a Date, without startAtLatest and afterSequence");
-  if (since) return { start: Start.AFTER, after: oldestCursor, sinceMicros: since.getTime() * millisecond };
+  checkOption(since === undefined || (since instanceof Date && !Number.isNaN(since.getTime()) && !startAtLatest), "since", since, "a Date, without startAtLatest");
+  if (since && getGeneration(afterSequence) === 0n) return { start: Start.AFTER, after: afterSequence || oldestCursor, sinceMicros: since.getTime() * millisecond };
   if (startAtLatest) return { start: Start.LATEST };
   return afterSequence === 0n ? { start: Start.NEW } : { start: Start.AFTER, after: afterSequence };
 }

@@ -3,7 +3,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { millisecond } from "../time.js";
 import type { BatchMessage } from "../wire/batch.js";
 import { type Header, provesEarlierThan } from "../wire/header.js";
-import { getHigher, oldestCursor, type Sequence } from "../wire/sequence.js";
+import { getFirstSequence, getGeneration, getHigher, maxSequence, oldestCursor, type Sequence } from "../wire/sequence.js";
 import { matchesPattern } from "../wire/subject.js";
 import type { Settings } from "./options.js";
 
@@ -17,8 +17,11 @@ export type Delivery = Batch | Gap | BacklogEnd | { kind: "end" } | { kind: "ski
 
 /** Selects the messages and gaps that the application gets, as the Go subscriber's reader does. */
 export class Reader {
-  /** 0 until the reader has reached since, or has returned the last values. */
+  /** 0 until the reader has returned the last values. */
   cursor: Sequence = 0n;
+  /** The cursor before the stream's first message. */
+  private firstCursor = oldestCursor;
+  private otherStreamGap: Gap | undefined;
   /** Set until the backlog ends or reaches since. gap is what is lost after the last skipped batch. */
   private early: { gap?: Gap } | undefined;
   /** Reduces the messages through end to the last one, and the last of each retained subject. */
@@ -26,14 +29,29 @@ export class Reader {
 
   constructor(private readonly settings: Pick<Settings, "patterns" | "mode">) {}
 
-  start(after: Sequence, head: Sequence): void {
-    if (this.settings.mode.start === Start.LATEST) this.lastValues = { end: head, bySubject: new Map() };
-    else if (this.settings.mode.sinceMicros !== undefined) this.early = {};
-    else this.cursor = getHigher(after, oldestCursor);
+  /** Returns the gap of a cursor that belongs to an earlier stream of the name. */
+  start(after: Sequence, head: Sequence, streamId: number): Gap | undefined {
+    const { mode } = this.settings;
+    const requested = mode.after ?? 0n;
+    // It lies in generation 0, which no run has, and differs from that of another stream of the name.
+    this.firstCursor = oldestCursor + 1n + (BigInt(streamId) % (getFirstSequence(1n) - 2n - oldestCursor));
+    if (mode.sinceMicros !== undefined) this.early = {};
+    if (mode.start === Start.LATEST) {
+      this.lastValues = { end: getHigher(head, this.firstCursor), bySubject: new Map() };
+    } else if (requested > oldestCursor && getGeneration(requested) === 0n && requested !== this.firstCursor) {
+      this.cursor = requested;
+      return (this.otherStreamGap = { kind: "gap", after: 0n, through: maxSequence, isUncertain: true });
+    } else {
+      this.cursor = this.early || getGeneration(after) === 0n ? this.firstCursor : after;
+    }
   }
 
   *readDelivery(delivery: Delivery): Generator<Message | Gap | Live, void> {
     const { early } = this;
+    if (delivery === this.otherStreamGap) {
+      this.cursor = this.firstCursor;
+      return yield delivery;
+    }
     if (delivery.kind === "skipped") {
       if (early && provesEarlierThan(delivery.header, this.settings.mode.sinceMicros ?? 0)) early.gap = undefined;
       return;
@@ -86,7 +104,7 @@ export class Reader {
     const bySequence = new Map([...bySubject.values(), ...(last ? [last] : [])].map((message) => [message.sequence, message]));
     const values = [...bySequence.values()].filter(({ subject }) => this.isSelected(subject)).sort((left, right) => Number(left.sequence - right.sequence));
     yield* values.slice(0, -1);
-    this.cursor = getHigher(end, oldestCursor);
+    this.cursor = end;
     yield* values.slice(-1);
     yield { kind: "live" };
   }
