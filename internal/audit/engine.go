@@ -107,6 +107,9 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 		return
 	}
 	interval := 2 * getRefreshInterval(e.config.EpochLength)
+	if now.Before(audited.pausedUntil) {
+		interval = min(interval, audited.pausedUntil.Sub(now))
+	}
 	delayS := e.config.Random.ExpFloat64() / audited.updateRates(now, e.config.EpochLength)
 	if audited.opensAtWake = delayS < interval.Seconds(); audited.opensAtWake {
 		interval = max(1, scaleDuration(time.Second, delayS))

@@ -63,10 +63,10 @@ func (f *focus) addSample(sample *Sample) {
 // describeFailures returns the hint for the sampler's estimate of downtime. A few failures in a row may be chance.
 func (s *sampler) describeFailures(estimate downtime) *apiv1.SamplingHint {
 	f, isAged := &s.suspect.focus, s.index == agedSampler
-	isMostlyDown := estimate.failedCount > minConclusiveCount*(1+estimate.servedCount)
+	isMostlyDown := estimate.failedCount > minConclusiveCount*(1+estimate.servedCount) || s.suspect.hasServedNoBatch()
 	return &apiv1.SamplingHint{
 		IsTotal: 2*f.totalCount >= int(s.suspect.countFailed()), IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0,
-		IsMostlyDown: isMostlyDown || s.suspect.isTotallySilent() || s.suspect.countFailed() == s.suspect.sampleCount, IsSilent: 2*f.silentCount > f.failedCount,
+		IsMostlyDown: isMostlyDown, IsSilent: 2*f.silentCount > f.failedCount,
 	}
 }
 
@@ -131,14 +131,14 @@ func (s *suspect) adaptSamplers(epochLength time.Duration) {
 	}
 }
 
-// showsOnlySilence reports whether a sample got no frame, and no new subscription has got a batch since the first failure.
-// It needs fewer samples than describeFailures, so it only obtains a panel.
-func (s *suspect) showsOnlySilence() bool {
-	return s.focus.silentCount > 0 && s.focus.totalCount == int(s.countFailed()) &&
-		!slices.ContainsFunc(s.samplers[freshSampler].history.getTail(), func(observed availability) bool { return !observed.deliveredAt.IsZero() })
+// hasServedNoBatch reports whether a fresh sample has had downtime, and none has got a batch since.
+func (s *suspect) hasServedNoBatch() bool {
+	tail := s.samplers[freshSampler].history.getTail()
+	return len(tail) > 0 && s.focus.totalCount == int(s.countFailed()) &&
+		!slices.ContainsFunc(tail, func(observed availability) bool { return !observed.deliveredAt.IsZero() })
 }
 
-// isTotallySilent is showsOnlySilence for a relay that has failed a fresh sample, and has accepted most of those it failed.
+// isTotallySilent is hasServedNoBatch for a relay that has accepted most of the samples that it failed.
 func (s *suspect) isTotallySilent() bool {
-	return 2*s.focus.silentCount > s.focus.failedCount && len(s.samplers[freshSampler].history.getTail()) > 0 && s.showsOnlySilence()
+	return 2*s.focus.silentCount > s.focus.failedCount && s.hasServedNoBatch()
 }

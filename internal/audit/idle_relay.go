@@ -16,10 +16,15 @@ func (s *suspect) listCountedStreams(epochLength time.Duration) []*apiv1.AuditSt
 		streams[index] = s.correctRate(stream)
 		isIdle = isIdle && (streams[index].GetMessagesPerEpoch() == 0 || stream.GetSubscriberCount() == 0)
 	}
+	hasAudience := slices.ContainsFunc(streams, func(stream *apiv1.AuditStream) bool { return stream.GetSubscriberCount() > 0 })
 	for index, stream := range streams {
+		if !hasAudience { // It is paid for its positions, so it must serve their first subscribers.
+			streams[index] = stream.CloneVT()
+			streams[index].SubscriberCount = 1
+		}
 		// The publisher of an expired rate may send no heartbeats either.
 		if isIdle && stream.GetMessagesPerEpoch() == 0 && !stream.GetIsRateExpired() {
-			streams[index] = stream.CloneVT()
+			streams[index] = streams[index].CloneVT()
 			streams[index].MessagesPerEpoch = uint64(epochLength / wire.GetHeartbeatInterval(epochLength))
 		}
 	}

@@ -28,6 +28,14 @@ func TestRelayOfIdleStreamsOwesItsHeartbeats(t *testing.T) {
 	}
 }
 
+func TestRelayWithoutSubscribersMustServeSamples(t *testing.T) {
+	for isDown, relay := range map[bool]modelRelay{true: {outages: []timeRange{{0, never}}}, false: {refusalRate: 0.01}} {
+		positions := []modelPosition{{stream: modelStream{frameInterval: time.Second}, relay: relay}}
+		require.Equal(t, isDown, newAuditModel(positions, 1).runUntilRecord(testEpochLength) != nil)
+		require.Equal(t, isDown, newAuditModel(positions, 1).runCase(newJuryCase(totalHint, rules.CountingSeatMessages)))
+	}
+}
+
 func TestHonestRelayOfIdleStreamsIsNotEjected(t *testing.T) {
 	for seed := range 10 {
 		require.Nil(t, newAuditModel(newIdlePositions(modelRelay{}), seed).runUntilRecord(testWindow), "seed %d", seed)

@@ -127,7 +127,8 @@ func (t *juryTask) selectBallot(now time.Time) *apiv1.CastVote {
 	if selected := t.selectMisses(misses, isLast); selected != nil {
 		return t.awaitAnnouncement(now, selected)
 	}
-	if t.pauseSamples(now, time.Time{}); !isLast {
+	_, restartEnd := rules.GetRestartPeriod(time.UnixMilli(t.panel.GetRestartedAtMs()), epochLength)
+	if t.pauseSamples(now, restartEnd); !isLast { // Misses before that would not count.
 		t.voteAt = t.getEndTime()
 		return nil
 	}

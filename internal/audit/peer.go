@@ -118,7 +118,7 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 func (p *Peer) startCheck(now time.Time, relay protocol.RelayID, isOutage bool) {
 	audited, stageMessages := p.suspects[relay], firstStageMessages
 	if isOutage {
-		stageMessages = laterStageMessages
+		stageMessages = min(laterStageMessages, max(firstStageMessages, p.budget.getBalance()))
 	}
 	if audited != nil {
 		stageMessages = min(stageMessages*audited.rateScale, audited.budget.capacity-audited.budget.getBalance())
@@ -166,18 +166,14 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {
 		return
 	}
-	if audited.showsOnlySilence() { // The next samples then confirm a silence without waiting for a skip.
+	if audited.isTotallySilent() { // The next samples then confirm a silence without waiting for a skip.
 		audited.adaptSamplers(p.config.EpochLength)
 	}
 	share := 1 - audited.budget.getBalance()/audited.budget.capacity
 	if found, isDue := p.takeAccusation(now, audited); isDue {
 		share--
-		summary := audited.summarizeSamples(now, found)
-		if audited.showsOnlySilence() { // Its first samples may also have shown skips.
-			summary.Hint = &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true, IsSilent: true}
-		}
 		p.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_FlagRelay{FlagRelay: &apiv1.FlagRelay{
-			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary,
+			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found),
 		}}})
 	}
 	count := min(share*audited.budget.capacity, max(0, p.budget.getBalance()+min(maxCheckMessages, p.account.overdraft)))

@@ -56,3 +56,33 @@ func TestPeersThatCannotAffordACheckTakeTurns(t *testing.T) {
 	require.Less(t, float64(checkCount), affordableCount)
 	require.Greater(t, float64(checkCount), affordableCount/2)
 }
+
+// isFlaggedAfterOutageReport gives a peer one report of an outage at the start.
+func isFlaggedAfterOutageReport(model *auditModel) bool {
+	model.startWatcher(NewPeer(model.newConfig()), NetworkUpdated{UnwatchedDeliveries: 120_000}, nil)
+	report := newTestReport(uint32(scriptedTarget), 0)
+	report.Unavailable = true
+	model.sendEventAt(time.Millisecond, LossReported{Receipt: report})
+	return model.runUntil(testEpochLength, func(body *apiv1.TransactionBody) bool { return body.GetFlagRelay() != nil }) != nil
+}
+
+func TestPeerFlagsPeriodicOutagesButNoRestart(t *testing.T) {
+	requireRateBound(t, 0.3, 100, func(seed int) bool {
+		return !isFlaggedAfterOutageReport(newAuditModel(newPositions(20, modelRelay{outages: listRecurringRanges(0, 100*time.Second, 20*time.Second)}), seed))
+	})
+	for seed := range 20 {
+		require.False(t, isFlaggedAfterOutageReport(newAuditModel(newPositions(20, modelRelay{outages: []timeRange{{0, restartDuration}}}), seed)), "seed %d", seed)
+	}
+}
+
+func TestPeerChecksNoRelayThatHasAJury(t *testing.T) {
+	for _, hasJury := range []bool{false, true} {
+		peer := NewPeer(newTestConfig())
+		peer.Step(scriptStart, NetworkUpdated{Status: &apiv1.NetworkStatus{}, UnwatchedDeliveries: 120_000})
+		balance := peer.budget.getBalance()
+		peer.Step(scriptStart, LossReported{Receipt: newTestReport(uint32(scriptedTarget), 0)})
+		peer.Step(scriptStart, TargetFetched{Relay: scriptedTarget, Target: &apiv1.AuditTarget{HasJury: hasJury}})
+		require.Equal(t, hasJury, peer.suspects[scriptedTarget] == nil)
+		require.Equal(t, hasJury, peer.budget.getBalance() >= balance-1, "only the report itself is charged")
+	}
+}

@@ -19,8 +19,8 @@ const (
 	budgetedSampleMessages = firstStageMessages / 2
 
 	// These are a sentinel's samples per epoch of a relay with only downtime. Path faults need an accusation, and then only an
-	// estimate for the claims. Declared loss needs a proof. In a total silence every sample fails.
-	accusingSampleCount, estimatingSampleCount, provingSampleCount, silenceSampleCount = 300.0, 120.0, 800.0, 40.0
+	// estimate for the claims. Declared loss needs a proof. In a total loss every sample fails.
+	accusingSampleCount, estimatingSampleCount, provingSampleCount, totalLossSampleCount = 300.0, 120.0, 800.0, 40.0
 
 	// lowFill is the part of the budget that speed may not spend.
 	lowFill = 0.2
@@ -58,11 +58,13 @@ func (s *suspect) getSentinelRate(now time.Time, index int, epochLength time.Dur
 		if index != freshSampler {
 			return 0
 		}
-		return silenceSampleCount * current.meanCost.messages
+		return totalLossSampleCount * current.meanCost.messages
 	case s.countFailed() < 2 || !s.showsOnlyDowntime():
 		return s.getScoreRate(now, index, epochLength)
 	case now.Before(s.provedUntil), now.Sub(s.accusedAt[classPath]) < rules.WindowEpochs*epochLength && s.showsOnlyPathFaults():
-		sampleCount = estimatingSampleCount
+		if sampleCount = estimatingSampleCount; s.wasMostlyDown {
+			sampleCount = totalLossSampleCount
+		}
 	case 2*s.failedCounts[classDeclared] > s.countFailed():
 		sampleCount = provingSampleCount
 	}

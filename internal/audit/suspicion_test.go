@@ -137,3 +137,29 @@ func TestOnlyAGradualFallOfMessageRatesLowersTheAllowance(t *testing.T) {
 	require.Zero(t, sumRateChanges(newTarget(500, 10), newTarget(500, 1)))
 	require.Zero(t, sumRateChanges(newTarget(500, 10), newTarget(5, 10)))
 }
+
+func TestProofKeepsItsRapidRateWhileTheBudgetFalls(t *testing.T) {
+	sentinel := newReportedSentinel()
+	audited := sentinel.sendReports(1, 20, time.Second/4, false)
+	rate := audited.getRapidRate(sentinel.now, testEpochLength)
+	require.Positive(t, rate)
+	sentinel.budget.spendMessages(sentinel.budget.getBalance() * 0.9)
+	require.GreaterOrEqual(t, audited.getRapidRate(sentinel.now.Add(time.Minute), testEpochLength), rate)
+	require.Zero(t, sentinel.sendReports(2, 20, time.Second/4, false).getRapidRate(sentinel.now, testEpochLength), "a later proof gets only what is left")
+}
+
+func TestOutageReportOfAMajorSubscriberStartsASearch(t *testing.T) {
+	for subscriberCount, startsSearch := range map[uint32]bool{20: true, 2000: false} {
+		sentinel := newReportedSentinel()
+		for relay := range protocol.RelayID(100) { // Outage reports are common.
+			sentinel.sendReports(10+relay, 3, time.Millisecond, true)
+		}
+		report := newTestReport(1, 0)
+		report.Ticket.StreamId, report.Unavailable = 1, true
+		sentinel.Step(sentinel.now, LossReported{Receipt: report})
+		sentinel.Step(sentinel.now, TargetFetched{Relay: 1, Target: &apiv1.AuditTarget{
+			Streams: []*apiv1.AuditStream{{StreamId: 1, SponsorId: 1, MessagesPerEpoch: 300, SubscriberCount: subscriberCount}},
+		}})
+		require.Equal(t, startsSearch, sentinel.suspects[1].scores[freshSampler].confined == maxSearchScore)
+	}
+}

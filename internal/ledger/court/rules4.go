@@ -62,7 +62,7 @@ func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 	}
 }
 
-// reviseTotalLoss follows a sentinel that no longer alleges a total loss. It replaces a first jury with the least budget.
+// reviseTotalLoss follows a sentinel that no longer alleges a total loss. It replaces a first jury with the least budget, if the pool affords more.
 func (c *rules4) reviseTotalLoss(openCase *apiv1.Case) {
 	index := slices.IndexFunc(openCase.SentinelEvidence, func(evidence *apiv1.SentinelEvidence) bool {
 		return evidence.FiledAtMs == int64(c.now) && evidence.Record.HasPathFaults && !evidence.Record.Samples.GetHint().GetIsMostlyDown()
@@ -71,7 +71,8 @@ func (c *rules4) reviseTotalLoss(openCase *apiv1.Case) {
 		return
 	}
 	openCase.SamplingHint = openCase.SentinelEvidence[index].Record.Samples.Hint.CloneVT()
-	if panel := GetCurrentPanel(openCase); hasLivePanel(openCase) && panel.Kind == firstJury && panel.SeatMessageBudget == rules.LeastCountingSeatMessages {
+	if panel := GetCurrentPanel(openCase); hasLivePanel(openCase) && panel.Kind == firstJury && panel.SeatMessageBudget == rules.LeastCountingSeatMessages &&
+		c.getCountingSeatMessages(openCase) > rules.LeastCountingSeatMessages {
 		c.redrawPanel(openCase)
 	}
 }
@@ -136,9 +137,10 @@ func isConfirmedRecord(record *apiv1.Case, evidence *apiv1.SentinelEvidence) boo
 	})
 }
 
-// awaitsRecord reports whether only a sentinel's records have confirmed a case. The next costs less than a follow-up jury.
+// awaitsRecord reports whether only a sentinel's records have confirmed a case. The next costs less than a follow-up jury,
+// unless the loss is total.
 func awaitsRecord(waiting *apiv1.Case) bool {
-	return waiting.NextPanelKind == followUpJury && selectRecord(waiting) == nil &&
+	return waiting.NextPanelKind == followUpJury && selectRecord(waiting) == nil && !waiting.SamplingHint.GetIsMostlyDown() &&
 		!slices.ContainsFunc(waiting.Panels, func(panel *apiv1.Panel) bool { return panel.Task == taskSample && panel.Downtime != nil }) &&
 		!slices.ContainsFunc(waiting.SentinelEvidence, func(evidence *apiv1.SentinelEvidence) bool { return evidence.Record.HasPathFaults })
 }

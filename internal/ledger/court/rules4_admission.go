@@ -52,12 +52,16 @@ func (c *rules4) admitTotalLosses() {
 	}
 	for _, queued := range slices.Clone(c.flagQueue) {
 		waiting := queued.waiting
-		if waiting.PriorCaseCount > 0 || !HasBackingFor(waiting, (*apiv1.SamplingHint).GetIsMostlyDown) {
+		if !HasBackingFor(waiting, (*apiv1.SamplingHint).GetIsMostlyDown) {
 			continue
 		}
 		request, isReady := c.requestPanel(waiting)
 		request.kind, request.isCounting, request.seatMessages = firstJury, true, rules.LeastCountingSeatMessages
-		if isReady && request.class == classBacked && c.admitRequest(request, 0) {
+		isBacked := request.class == classBacked
+		if getBacking(waiting) > uint64(c.pools[len(c.pools)-1].GetTotalStake().Scale(rules.ColludingStakePercent, 100)) {
+			request.class = classConfirmed // An honest relay has seen the fault.
+		}
+		if isReady && isBacked && c.admitRequest(request, 0) {
 			waiting.SamplingHint.IsMostlyDown = true
 		}
 	}
@@ -122,11 +126,11 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 	}
 	count = min(count, c.getCapacity()*maxJuryPercent/100/seatCount)
 	// An outage that is alleged to be total may be one period of several, unless it is a silence or only a jury before the
-	// follow-up window dates it. A small budget confirms no other.
-	if hint.GetIsMostlyDown() && (hint.IsSilent || c.precedesWindow(waiting) || count < rules.CountingSeatMessages/2) {
+	// follow-up window dates it. A small budget confirms no other loss.
+	if hint.GetIsMostlyDown() && (hint.IsSilent || c.precedesWindow(waiting)) || count < rules.CountingSeatMessages/2 {
 		return rules.LeastCountingSeatMessages // A sample that gets nothing costs no more on a fast stream.
 	}
-	return max(rules.LeastCountingSeatMessages, count)
+	return count
 }
 
 // precedesWindow reports whether a follow-up jury that is ordered now would only lengthen the window.
@@ -205,8 +209,12 @@ func (c *rules4) admitCases() {
 			reserve = max(reserve, c.getReserve(request.class))
 		}
 		if request.class == classSuspected && request.seatMessages > rules.LeastCountingSeatMessages {
-			// A sentinel's proof of skips costs a fifth of two juries. A relay that a jury has acquitted waits for a surplus.
-			reserve = min(wholeBucket, followUpReserve+sentinelReserve<<min(1, request.countRepeatedSuspicions()))
+			// A sentinel's proof of skips costs a fifth of two juries. A relay with a recent case first waits for a surplus. That
+			// wait has a limit, because its cartel can open such a case.
+			reserve = min(wholeBucket, followUpReserve+sentinelReserve)
+			if request.countRepeatedSuspicions() > 0 && uint64(c.sealedRound) < request.waiting.QueuedRound+c.countRounds(c.epochLength/4) {
+				reserve = min(wholeBucket, reserve+sentinelReserve)
+			}
 		}
 		if request.class == classConfirmed {
 			request.pendingCaseCount = screeningCount

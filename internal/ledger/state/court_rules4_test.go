@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -220,6 +221,23 @@ func TestDatedOutagesOfAnEpochInEveryThreeNeverEject(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestJuryOnDowntimeReservesInInstalments(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(10 * time.Second)
+	getPanel := func() *apiv1.Panel { return court.GetCurrentPanel(n.getOpenCase()) }
+	total, prepaid := uint64(getPanel().SeatMessageBudget)*court.JurySize, getPanel().ReservedMessages
+	require.Less(t, prepaid, total/3)
+
+	ballot := newBallot(n.getOpenCase(), apiv1.Finding_FINDING_INNOCENT)
+	ballot.Samples.MessageCount = math.MaxUint32
+	n.castSeats(n.getOpenCase(), 9, ballot)
+	n.runAudits(10 * time.Second)
+	require.Equal(t, prepaid, getPanel().ReservedMessages, "seats that vote at once cannot have spent their budgets")
+	n.runAudits(epochLength)
+	require.Greater(t, getPanel().ReservedMessages, uint64(court.CountVotes(getPanel()).Pending)*uint64(getPanel().SeatMessageBudget))
 }
 
 func (n *courtNetwork) accuseOfTotalLoss() {
