@@ -187,6 +187,7 @@ func (r *run) flushPublisher(ctx context.Context, s *stream) error {
 		code, exited := s.publisher.GetExitCode()
 		if exited && code != 0 && hasFailedForRestore(s.publisher) {
 			s.current.FailedForRestoreAt = r.getElapsed()
+			s.publisher.Reset()
 		} else if exited && code != 0 {
 			r.reportFailure("crash", "%s exited with code %d before %v", s.publisher.Name, code, r.getElapsed())
 		}
