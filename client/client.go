@@ -51,8 +51,10 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// Dial opens every TCP connection. The default is net.Dialer. The limit on unacknowledged packets needs a syscall.Conn.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Now dates keepalives and the expiry of transactions. The default is time.Now.
+	// Now is this host's clock, which a relay states to the ledger. The default is time.Now.
 	Now func() time.Time
+	// GetNetworkTime dates the expiry of transactions. The default is Now.
+	GetNetworkTime func() time.Time
 	// Logger receives a warning when the ledger is restored, forked or rolled back. The default is slog.Default.
 	Logger *slog.Logger
 }
@@ -88,6 +90,9 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Now == nil {
 		config.Now = time.Now
+	}
+	if config.GetNetworkTime == nil {
+		config.GetNetworkTime = config.Now
 	}
 	var certificates []tls.Certificate
 	if !config.Key.IsZero() {

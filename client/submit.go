@@ -50,7 +50,7 @@ func (c *Client) encodeBody(signer PrivateKey, body *apiv1.TransactionBody) ([]b
 		complete.RequestId = transaction.NewRequestID()
 	}
 	if complete.ExpiresAtMs == 0 {
-		complete.ExpiresAtMs = c.config.Now().Add(transaction.DefaultLifetime).UnixMilli()
+		complete.ExpiresAtMs = c.config.GetNetworkTime().Add(transaction.DefaultLifetime).UnixMilli()
 	}
 	return complete.MarshalVT()
 }

@@ -7,7 +7,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
-	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // rateWindow counts a stream's messages over the last epoch length, in one bucket for each report tick.
@@ -96,7 +95,7 @@ func (p *Publisher) submitRates(ctx context.Context, batches [][]StreamID, rates
 		for _, id := range batch {
 			report.StreamIds, report.MessagesPerEpoch = append(report.StreamIds, uint32(id)), append(report.MessagesPerEpoch, rates[id])
 		}
-		if _, err := p.config.Ledger.Submit(ctx, p.config.Key, transaction.NewBody(report)); err != nil {
+		if err := p.submitAction(ctx, report); err != nil {
 			return err
 		}
 		for _, id := range batch {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -37,6 +38,14 @@ func TestIdlePublisherReplacesAnOldRateAndConfirmsItUntilItStops(t *testing.T) {
 	require.Zero(t, n.queryStream(n.stream).MessagesPerEpoch)
 	require.NoError(t, opened.Close())
 	n.ledger.WaitUntil("the rate expires", func() bool { return !n.queryStream(n.stream).Standing.IsRateCurrent })
+}
+
+func TestPublisherWithASlowClockReportsItsRate(t *testing.T) {
+	n := startNetwork(t)
+	n.config.Now = newOffsetClock(-1)
+	n.config.Ledger = n.ledger.NewClientWith(client.Config{Now: n.config.Now})
+	n.openPublisher()
+	n.waitForRateReports(1)
 }
 
 func TestPublisherConfirmsOnlyItsOwnStreamsOfASharedKey(t *testing.T) {

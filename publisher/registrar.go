@@ -142,12 +142,18 @@ func (p *Publisher) submitRunUpdates(ctx context.Context, updates *apiv1.UpdateR
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishercore.ProgressTimeout)
 	defer cancel()
-	body := transaction.NewBody(updates)
-	body.ExpiresAtMs = p.getNetworkTime().Add(transaction.DefaultLifetime).UnixMilli() // This host's clock may be wrong.
-	_, err := p.config.Ledger.Submit(ctx, p.config.Key, body)
+	err := p.submitAction(ctx, updates)
 	if _, isRejection := errors.AsType[*client.RejectionError](err); isRejection {
 		p.config.Logger.Debug("the ledger has rejected an update of the streams' runs", "error", err)
 		return nil
 	}
+	return err
+}
+
+// submitAction dates the transaction by the network's time, because this host's clock may be wrong.
+func (p *Publisher) submitAction(ctx context.Context, action transaction.Action) error {
+	body := transaction.NewBody(action)
+	body.ExpiresAtMs = p.getNetworkTime().Add(transaction.DefaultLifetime).UnixMilli()
+	_, err := p.config.Ledger.Submit(ctx, p.config.Key, body)
 	return err
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
@@ -123,8 +122,7 @@ func (p *Publisher) submitChangedService(ctx context.Context, outages []*apiv1.P
 	ctx, cancel := context.WithTimeout(ctx, p.epochLength)
 	defer cancel()
 	return p.state.reportedService.submitRecords(p.collectService(outages), outages, func(report *apiv1.ReportService) error {
-		_, err := p.config.Ledger.Submit(ctx, p.config.Key, transaction.NewBody(report))
-		return err
+		return p.submitAction(ctx, report)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,7 +73,7 @@ func (n *Node) connectLedger(ctx context.Context, config Config) error {
 	var err error
 	n.Client, err = client.New(client.Config{
 		Genesis: config.Genesis, Members: config.LedgerMembers, Key: config.Key, PreferredNode: config.PreferredLedgerNode,
-		Dial: config.Dial, Now: config.Now, Logger: config.Logger,
+		Dial: config.Dial, Now: config.Now, GetNetworkTime: func() time.Time { return n.View.Now() }, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -88,14 +88,16 @@ func Run(ctx context.Context, config Config) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
+	var sponsorView *view.View
 	ledger, err := client.New(client.Config{
 		Genesis: config.Genesis, Members: config.LedgerMembers, Key: config.ServiceKey, Dial: config.Dial, Now: config.Now, Logger: config.Logger,
+		GetNetworkTime: func() time.Time { return sponsorView.Now() },
 	})
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
-	sponsorView := view.New(view.Config{
+	sponsorView = view.New(view.Config{
 		Client: ledger, Filter: view.NewSponsorFilter(config.ServiceKey.Public()),
 		CachePath: filepath.Join(config.DataDirectory, "view"), Now: config.Now, Logger: config.Logger,
 	})

@@ -315,3 +315,13 @@ func TestIssuerKeepsToItsQuotaBesideAnotherSponsor(t *testing.T) {
 		return coveredCount == len(n.relays)
 	})
 }
+
+func TestDaemonWithASlowClockGetsItsTransactionsApplied(t *testing.T) {
+	n := startSponsorNetwork(t)
+	n.adjustConfig = func(config *sponsornode.Config) { config.Now = func() time.Time { return time.Now().Add(-time.Hour) } }
+	n.replaceServiceKey()
+	n.WaitUntil("the new service key is escrowed", func() bool {
+		sponsor, err := n.Client.GetSponsor(n.NewContext(), n.sponsor.ID)
+		return err == nil && sponsor.ServiceKeyEscrowed
+	})
+}
