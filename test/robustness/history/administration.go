@@ -10,7 +10,7 @@ import (
 // checkRestores requires each restore to be visible, and a directory from before it to answer nothing.
 func checkRestores(h *History, report reportFunc) {
 	for _, run := range h.PublisherRuns { // Only a provisional run fails so, and the nodes start just after the restore.
-		if period := (Interval{run.Handover.End - h.getGrace(), run.FailedForRestoreAt}); period.End != 0 && !(h.mayBeProvisional(run) && h.hasFault(period, isRestore)) {
+		if period := (Interval{run.Handover.End - h.getGrace(), run.FailedForRestoreAt}); period.End != 0 && (!h.mayBeProvisional(run) || !h.hasFault(period, isRestore)) {
 			report("run %d of %s failed for a restore at %v, but did not start in an outage that ended with one", run.Run, run.Stream, period.End)
 		}
 	}
