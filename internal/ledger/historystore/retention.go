@@ -58,12 +58,19 @@ func (s *Store) UseColdDirectory(path string) error {
 	return d.setLayoutLocked(layout{ColdDirectory: path})
 }
 
-// CheckColdDirectory returns an error while a cold directory is in use and missing. Its records then appear damaged.
+// CheckColdDirectory returns an error while the directory of a cold segment is missing. Its records then appear damaged.
 func (s *Store) CheckColdDirectory() error {
-	if path := s.directory.getLayout().ColdDirectory; path != "" {
-		if _, err := s.directory.fs.Stat(path); err != nil {
-			return fmt.Errorf("cold directory is unavailable: %w", err)
+	for _, file := range s.directory.files {
+		if len(file.listSegments(math.MaxInt64, func(stored segment) bool { return stored.isCold })) > 0 {
+			return s.statColdDirectory()
 		}
+	}
+	return nil
+}
+
+func (s *Store) statColdDirectory() error {
+	if _, err := s.directory.fs.Stat(s.directory.getLayout().ColdDirectory); err != nil {
+		return fmt.Errorf("cold directory is unavailable: %w", err)
 	}
 	return nil
 }
@@ -99,7 +106,7 @@ func (s *Store) Compact(ctx context.Context, retention Retention, ledgerTime pro
 }
 
 func (s *Store) moveOldSegments(ctx context.Context, recordCount uint64, cutoff protocol.Timestamp) error {
-	if err := s.CheckColdDirectory(); err != nil {
+	if err := s.statColdDirectory(); err != nil {
 		return err
 	}
 	oldCount, err := s.countRecordsBefore(recordCount, cutoff)

@@ -19,7 +19,7 @@ import (
 // BenchmarkSponsorDaemonAtTenfoldScale reads 400,000 streams of 12 relays from three nodes, as a sponsor's daemon does.
 func BenchmarkSponsorDaemonAtTenfoldScale(b *testing.B) {
 	const streamCount, streamsPerTransaction, relayCount, issuerCount = 400_000, 500, 600, 20
-	cluster := ledgertest.Start(b, ledgertest.Config{EpochLength: 10 * time.Minute})
+	cluster := ledgertest.Start(b, ledgertest.Config{NodeCount: 3, EpochLength: 10 * time.Minute})
 	var issuerAddresses []string
 	for index := range issuerCount {
 		issuerAddresses = append(issuerAddresses, fmt.Sprintf("issuer%02d.invalid:7500", index))
