@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -36,10 +37,11 @@ type options struct {
 // benchmark is a running ledger and its population.
 type benchmark struct {
 	options
-	cluster *ledgercluster.Cluster
-	ledger  *client.Client
-	sponsor client.PrivateKey
-	relays  []*relay
+	cluster    *ledgercluster.Cluster
+	ledger     *client.Client
+	sponsor    client.PrivateKey
+	relays     []*relay
+	publishers []client.PrivateKey
 }
 
 func main() {
@@ -54,6 +56,10 @@ func main() {
 func (b *benchmark) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var limit syscall.Rlimit
+	if needed := (nodeCount+1)*uint64(cmp.Or(b.Watchers, b.Relays)) + 1000; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < needed {
+		return fmt.Errorf("the limit of open files is %d, and the relays need %d; raise it, or lower --watchers", limit.Cur, needed)
+	}
 	cores, err := ledgercluster.AssignCores(nodeCount, b.CoresPerNode)
 	if err != nil {
 		return err
@@ -88,7 +94,7 @@ func (b *benchmark) verifyExport(ctx context.Context) error {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { _ = writer.CloseWithError(b.ledger.Export(ctx, writer)) }()
-	return printDuration("export, and recompute every payout", func() error {
+	return b.printDuration(ctx, "export, and recompute every payout", func(ctx context.Context) error {
 		_, err := verifier.Verify(ctx, reader, verifier.Options{})
 		return err
 	})
@@ -99,11 +105,12 @@ func (b *benchmark) submit(ctx context.Context, signer client.PrivateKey, body *
 	return err
 }
 
-func printDuration(description string, run func() error) error {
-	start := time.Now()
-	if err := run(); err != nil {
+func (b *benchmark) printDuration(ctx context.Context, description string, run func(context.Context) error) error {
+	start, stopProbe := time.Now(), b.startProbe(ctx)
+	err := run(ctx)
+	fmt.Printf("%-44s %8.1f ms; %s\n", description, time.Since(start).Seconds()*1e3, stopProbe())
+	if err != nil {
 		return fmt.Errorf("%s: %w", description, err)
 	}
-	fmt.Printf("%-52s %8.1f ms\n", description, time.Since(start).Seconds()*1e3)
 	return nil
 }

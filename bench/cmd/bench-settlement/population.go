@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,11 +16,14 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 const (
-	streamsPerPublisher = 40
+	streamsPerPublisher = 250
+	sponsorDaemonCount  = 10
 	fundedEpochs        = 1000
 )
 
@@ -48,13 +52,56 @@ func (b *benchmark) getWatchingRelays() []*relay {
 }
 
 func (b *benchmark) populate(ctx context.Context) error {
-	if err := printDuration("join and connect every relay", func() error { return b.joinRelays(ctx) }); err != nil {
-		return err
+	for _, step := range []struct {
+		description string
+		run         func(context.Context) error
+	}{
+		{"join and connect every relay", b.joinRelays},
+		{"create and assign every stream", b.createStreams},
+		{"start publishers and sponsor daemons", b.startDaemons},
+		{"check every relay's routes", b.checkViews},
+	} {
+		if err := b.printDuration(ctx, step.description, step.run); err != nil {
+			return err
+		}
 	}
-	if err := printDuration("create and assign every stream", func() error { return b.createStreams(ctx) }); err != nil {
-		return err
+	return nil
+}
+
+// startDaemons registers a run of every stream, while the sponsor's daemons fetch their first views.
+func (b *benchmark) startDaemons(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var starts errgroup.Group
+	for index, key := range append(slices.Repeat([]client.PrivateKey{b.sponsor}, sponsorDaemonCount), b.publishers...) {
+		starts.Go(func() error {
+			connection, err := client.New(client.Config{Genesis: b.cluster.Genesis, Key: key})
+			if err != nil {
+				return err
+			}
+			context.AfterFunc(ctx, connection.Close)
+			filter := view.NewPublisherFilter(key.Public())
+			if index < sponsorDaemonCount {
+				filter = view.NewSponsorFilter(key.Public())
+			}
+			own := view.New(view.Config{Client: connection, Filter: filter})
+			go func() { _ = own.Run(ctx) }() // The wait on the view reports its failure.
+			snapshot, err := own.WaitUntilReady(ctx)
+			if err != nil || index < sponsorDaemonCount {
+				return err
+			}
+			runs, request := new(apiv1.UpdateRuns), new(apiv1.GetRunLogsRequest)
+			for _, id := range slices.Sorted(maps.Keys(snapshot.Routes)) {
+				start := &apiv1.RunStart{Id: uint64(id), LockId: 1, Generation: uint64(runlog.GetMaxGeneration(protocol.Timestamp(snapshot.Status.TimeMs)))}
+				runs.Updates, request.StreamIds = append(runs.Updates, &apiv1.RunUpdate{StreamId: uint32(id), Start: start}), append(request.StreamIds, uint32(id))
+			}
+			if _, err := connection.Submit(ctx, key, transaction.NewBody(runs)); err != nil {
+				return err
+			}
+			return getError(connection.GetRunLogs(ctx, request))
+		})
 	}
-	return printDuration("check every relay's routes", func() error { return b.checkViews(ctx) })
+	return starts.Wait()
 }
 
 func (b *benchmark) joinRelays(ctx context.Context) error {
@@ -94,7 +141,8 @@ func (b *benchmark) createStreams(ctx context.Context) error {
 	var publisherKey client.PublicKey
 	for index := range orders {
 		if index%streamsPerPublisher == 0 {
-			publisherKey = client.GenerateKey().Public()
+			b.publishers = append(b.publishers, client.GenerateKey())
+			publisherKey = b.publishers[len(b.publishers)-1].Public()
 		}
 		settings := &apiv1.StreamSettings{
 			Name: fmt.Sprintf("stream-%d", index+1), PublisherKey: publisherKey.Bytes(), DeadlineMs: 2000,
@@ -105,7 +153,7 @@ func (b *benchmark) createStreams(ctx context.Context) error {
 		}
 		orders[index] = &apiv1.StreamOrder{Settings: settings, TotalFunding: fundedEpochs * settings.PayPerEpoch}
 	}
-	for batch := range slices.Chunk(orders, state.MaxBatchSize) {
+	for batch := range slices.Chunk(orders, state.MaxBatchSize/2) {
 		if err := b.submit(ctx, b.sponsor, transaction.NewBody(&apiv1.CreateStreams{Streams: batch})); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,7 +43,7 @@ func (b *benchmark) measureSettlements(ctx context.Context) error {
 	if _, err := b.cluster.WaitForLeader(ctx); err != nil {
 		return err
 	}
-	return printDuration("check every relay's routes", func() error { return b.checkViews(ctx) })
+	return b.printDuration(ctx, "check every relay's routes", b.checkViews)
 }
 
 func (b *benchmark) measureSettlement(ctx context.Context, epoch uint64, endAt time.Time, fault string) error {
@@ -66,6 +67,9 @@ func (b *benchmark) measureSettlement(ctx context.Context, epoch uint64, endAt t
 	}
 
 	usageBefore, idleStart := ledgercluster.SumUsage(b.cluster.Processes), time.Now()
+	_ = retry.Sleep(ctx, time.Until(endAt)-probeMargin) // The next call reports the end of ctx.
+	stopProbe := sync.OnceValue(b.startProbe(ctx))
+	defer stopProbe()
 	if err := retry.Sleep(ctx, time.Until(endAt)-faultLead); err != nil {
 		return err
 	}
@@ -84,13 +88,14 @@ func (b *benchmark) measureSettlement(ctx context.Context, epoch uint64, endAt t
 		return err
 	}
 
+	time.Sleep(time.Until(endAt) + probeMargin)
 	slices.Sort(viewDelays)
 	getViewMs := func(quantile float64) int64 {
 		return viewDelays[int(quantile*float64(len(viewDelays)-1))].Milliseconds()
 	}
-	fmt.Printf("%5d  %-6s %10d ms %15d ms %5d ms %5d ms %8d %11.2f %9d MiB\n", epoch, fault, acknowledgedDelay.Milliseconds(),
+	fmt.Printf("%5d  %-6s %10d ms %15d ms %5d ms %5d ms %8d %11.2f %9d MiB; %s\n", epoch, fault, acknowledgedDelay.Milliseconds(),
 		getViewMs(0.5), getViewMs(0.99), getViewMs(1), network.Status.AbsentRelayCount,
-		max(0, (usage.CPUTime-usageBefore.CPUTime).Seconds()/idleTime.Seconds()/nodeCount), usage.ResidentBytes>>20)
+		max(0, (usage.CPUTime-usageBefore.CPUTime).Seconds()/idleTime.Seconds()/nodeCount), usage.ResidentBytes>>20, stopProbe())
 	if fault == "none" {
 		return nil
 	}
