@@ -20,12 +20,8 @@ import (
 func (s *service) waitForLedgerTime(ctx context.Context, timeMs int64) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	for current := s.ledger.summary.Load(); current.status.GetTimeMs() < timeMs; current = s.ledger.summary.Load() {
-		select {
-		case <-current.superseded:
-		case <-ctx.Done():
-			return newError(connect.CodeUnavailable, "node %d: the ledger's time is %d, and the period stays open until %d", s.id, current.status.GetTimeMs(), timeMs)
-		}
+	if last, err := s.ledger.waitForSummary(ctx, func(current *summary) bool { return current.status.GetTimeMs() >= timeMs }); err != nil {
+		return newError(connect.CodeUnavailable, "node %d: the ledger's time is %d, and the call needs %d", s.id, last.status.GetTimeMs(), timeMs)
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 	errorWriter := connect.NewErrorWriter()
 	limits := config.Limits
 
-	handler = limitRequestBodies(service.exchangeHistoryMarks(service.alignReads(handler)), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
+	handler = limitRequestBodies(service.exchangeHistoryMarks(service.attachBarrier(handler)), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
 	connections := newConnectionTable(limits, config.Logger, metrics.refusals.WithLabelValues("connections").Inc)
 	gate, err := overload.NewGate()
@@ -102,6 +102,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 		return nil, err
 	}
 	handshakes := gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedHandshakes, MaxWait: overload.MaxSilentWait})
+	service.watchTurns = gate.NewQueue(overload.QueueLimits{MaxLength: limits.MaxConnections, MaxWait: rpc.GetHeartbeatInterval(config.Genesis.Parameters) / 2})
 	s := &server{listener: transport.DirectListener{Listener: shortQueueListener{listener}}, connections: connections, gate: gate}
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

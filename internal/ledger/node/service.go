@@ -13,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -38,6 +39,8 @@ type service struct {
 	downloads        *quota
 	watchers         *quota
 	anonymousUpdates *rate.Limiter
+	// watchTurns keeps the thousands of watchers that one entry wakes from standing before consensus in the scheduler's queue.
+	watchTurns *overload.Queue
 }
 
 var _ apiv1connect.LedgerServiceHandler = (*service)(nil)
@@ -104,22 +107,6 @@ func (s *service) requireQuorum() error {
 		return newError(connect.CodeUnavailable, "node %d is recovering and waits for its peers", s.id)
 	}
 	return newError(connect.CodeUnavailable, "node %d has no contact with a majority of the ledger", s.id)
-}
-
-// passBarrier returns once the local state includes everything that any node acknowledged before the call.
-func (s *service) passBarrier(ctx context.Context) error {
-	if waitOnce, isAligned := ctx.Value(alignedReadContextKey{}).(func() error); isAligned {
-		return waitOnce()
-	}
-	if err := s.requireQuorum(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	if err := s.confirmState(ctx); err != nil {
-		return newError(connect.CodeUnavailable, "node %d cannot confirm that it is current: %w", s.id, err)
-	}
-	return nil
 }
 
 // queryState answers a linearizable query that takes microseconds.

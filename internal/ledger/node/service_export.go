@@ -22,11 +22,11 @@ const chunkBytes = largeMessageBytes
 func (s *service) waitForCheckpoint(ctx context.Context, recordCount uint64) (*apiv1.LedgerCheckpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout+2*time.Duration(s.config.Genesis.Parameters.RoundMs)*time.Millisecond)
 	defer cancel()
-	checkpoint, err := s.ledger.waitForCheckpoint(ctx, recordCount)
+	signed, err := s.ledger.waitForSummary(ctx, func(current *summary) bool { return current.checkpoint.GetRecordCount() >= max(recordCount, 1) })
 	if err != nil {
 		return nil, newError(connect.CodeUnavailable, "the beacon has signed no checkpoint of %d records yet: %w", recordCount, err)
 	}
-	return checkpoint, nil
+	return signed.checkpoint, nil
 }
 
 func (s *service) GetCheckpoint(ctx context.Context, _ *apiv1.GetCheckpointRequest) (*apiv1.LedgerCheckpoint, error) {

@@ -14,7 +14,7 @@ import (
 )
 
 // maxConcurrentAccounts hides the round trips, of which a full-scale network needs over 13,000.
-const maxConcurrentAccounts = 16
+const maxConcurrentAccounts = 128
 
 // Ledger is the part of client.Client that the check uses. It must be safe for concurrent use.
 type Ledger interface {

@@ -28,8 +28,9 @@ const (
 	version1CacheHeader = "streamjury view 1\n"
 )
 
-// minCacheInterval limits the rewrites of a large view, which takes about 7 MB for a sponsor of 40,000 streams.
-const minCacheInterval = time.Second
+// A view is saved at most once in minCacheInterval, and a large one for at most one part in cachePauseFactor of the time: that of a
+// sponsor with 40,000 streams takes 7 MB.
+const minCacheInterval, cachePauseFactor = time.Second, 50
 
 func computeCacheChecksum(network protocol.NetworkID, filter *apiv1.WatchFilter, body []byte) ([]byte, error) {
 	encodedFilter, err := filter.MarshalVT()
@@ -153,7 +154,8 @@ func (v *View) maintainCache(ctx context.Context) {
 			}
 			return
 		}
+		start := time.Now()
 		v.saveCache()
-		_ = retry.Sleep(ctx, minCacheInterval) // The next iteration checks ctx.
+		_ = retry.Sleep(ctx, max(minCacheInterval, cachePauseFactor*time.Since(start))) // The next iteration checks ctx.
 	}
 }
