@@ -89,6 +89,7 @@ is the design on paper that preceded the code.
 | | [verifier-speed](verifier-speed.md) | Signature checks in parallel with a serial replay |
 | | [replay-speed](replay-speed.md) | Why a replay under rules 2 waits for memory |
 | | [transfer-index](transfer-index.md) | Transfers are indexed by reference, once a round |
+| | [shared-signatures](shared-signatures.md) | One signature for a signer's batch, and why twice etcd's writes is out of reach |
 | | [one-lying-node](one-lying-node.md) | What every node and client checks, so that one lying ledger node is harmless |
 | [one-history](one-history.md) | Lineages, claims and introductions |
 | | [history-agreement](history-agreement.md) | Signatures, reported roots and client marks |

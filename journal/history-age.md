@@ -50,6 +50,18 @@ A retained epoch costs 4.8 MB of history and 4.9 MB of archive. Thirty days are 
 directory grows by 250 GB a year. What the archive keeps for ever was too small to separate from Pebble's obsolete files in this run: about 60 bytes for a case and
 300 for a removed record (computed), or 2 GB a year at 2% churn an epoch.
 
+`BenchmarkDiskAtFullScale` then ran four days with a retention of one and the real segments of 64 MiB, under 500 false flags a minute throughout:
+
+| Epoch | History | Archive | Cold directory |
+|---|---|---|---|
+| 144 | 702 MB | 760 MB | 0 |
+| 288 | 829 MB | 883 MB | 594 MB |
+| 432 | 867 MB | 934 MB | 1,253 MB |
+| 576 | 948 MB | 993 MB | 1,898 MB |
+
+A retained day costs 1.46 GB, so thirty are 45 GB. The history's slow growth fits the hash segments that stay for their subtree roots, of which there are logarithmically many; that was not checked.
+The archive gains 0.3 MB an epoch, or 15 GB in a year of such a storm. **The estimate of 2 GB was too low,** or Pebble's obsolete files account for the rest; the run cannot tell.
+
 **Wrong guesses.** The plan expected 3 MB of compressed records an epoch; signatures and random amounts leave 4.1. It also had a catch-up copy the peer's state, and the node check only that
 its cold directory exists. An independent review found that the first trusts one member, that an unmounted volume's mount point does exist, and that a wiped node would have needed the whole
 history's space before its first compaction.

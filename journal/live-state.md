@@ -16,7 +16,8 @@ while no draw is pending, so no draw needs to tolerate a missing record. [docs/l
 | Leave a nil in the dense slices | 8 bytes for each ID ever given, and 25 in each settlement's working arrays: 50 MB and 160 MB after a year |
 | Keep a day of ended records | At 2% an epoch that is 288% of the live ones |
 | Keep removed node keys | 200 MB a year. A join needs the key's signature and a new stake anyway |
-| Forget the sponsors of publisher keys too | Another sponsor could then make a publisher that still runs publish to its stream. They stay, so a sponsor that uses a new key for each stream still grows the state |
+| Forget the sponsors of publisher keys too | Another sponsor could then make a publisher that still runs publish to its stream. At first all stayed, which is 1.9 GB a year if each stream has its own. Now a sponsor keeps its last 64, and one more for each 16 streams |
+| Remove empty accounts | A re-signed retry of the transfer that emptied one would be refused as unknown, and accounts with money stay anyway |
 | **A table by ascending ID, with a map for the rows after the first gap** | Chosen. Replays of old rules never use the map, and a scan's arrays are indexed by row |
 
 `TestChurnDoesNotGrowTheLiveState` replaces 2% of the relays and streams in each epoch, and compares the snapshot with that of the same network after five epochs without churn.
@@ -27,7 +28,10 @@ Each stream has a rate, an audience and a run.
 | 150 | 300 | 242,512 B | 275,009 B | 13.4% |
 | 150 | 52,560, a year: 157,830 relay IDs and 1,052,200 stream IDs | 242,512 B | 287,227 B | 18.4% |
 
-The year takes 14 minutes with `-churn-relays 150 -churn-epochs 52560`. It was not run with 6,000 relays, and the heap was not measured.
+The year takes 14 minutes with `-churn-relays 150 -churn-epochs 52560`. Those two rows had one publisher key.
+
+A year of 6,000 relays would take 16 hours. `-churn-relays 6000 -churn-epochs 400 -churn-skipped-epochs 52160` instead ends at a year's IDs, after eight replacements of everything, with a key for each stream:
+the snapshot grows from 11,955,911 to 14,006,122 B, **17.1%**, and the process's heap from 100.7 to 120.4 MiB, 19.6%. That run omits one byte in each number of an epoch or a round.
 
 Most of the growth does not depend on age: half an hour of closed streams, and the relays that are unbonding. The rest is the width of larger IDs.
 The first measurement was 28%, with streams that had no reports and no run. With reports it was 24%, of which 5 points were each relay's last eight unpaid periods, which rules 4 do not need.
@@ -48,11 +52,28 @@ its outcome, but no disk. Medians and ranges, in ms:
 "Before" already has the new pay rule and the tables. The scans waited for one relay record at each of 3.2 million positions, twice: for the network's deliveries (45% of a profile), and for each
 sponsor's part of the pay (14%). Both now read arrays by row. The two changes were timed only together.
 
-**The target of 250 ms is missed.** What is left is flat: dividing and listing the shares 40%, the rows' map 10%, the start of the next epoch 11%, encoding 11%, and the relays' sets of time 7%.
-The best that one thread could do with this memory layout is about 300 ms (computed), so the settlement must be sliced.
+Two later changes, on a shared machine with the state restored before each of four runs, and with equal hashes before and after:
 
-**Not built: slices.** Under rules 4 a stream's charge depends only on its tenures and on the evidence, so it can be computed in a later entry. The ledger's time would stay at the epoch's end, as in
-a catch-up, and evidence would wait meanwhile. Slicing only the computation is not enough: the last entry would still pay 60,000 relays and encode 35 MB, about 300 ms. Each slice must emit its own charges,
-which the archive, `GetSettlement`, statements and the checkers must then join. The rebalancing draw and the snapshot's capture need slices too.
+| Entry at ten times the size, ms | Before | After |
+|---|---|---|
+| Settlement: rows found in a bitmap with running counts instead of a map, and one record for each row | 964 to 1,103 | 831 to 953, and 1,345 once at load 160 |
+| Rebalancing reveal: positions indexed by a counting sort | 259 to 349 | 98 to 162 |
 
-The archive's `ListRelayQuality` still visits every group of relay IDs up to the highest.
+**The target of 250 ms is missed for the settlement.** What is left is flat, and waits for memory. In ms: charging the streams 400, encoding and hashing 23 MB 135, a review that falls on the same seal 100, and
+four passes over the relays and the start of the next epoch 190. A snapshot's capture takes 255.
+
+| Option, none built | Pause (computed from the profile) | Why not |
+|---|---|---|
+| Tune further | About 550 ms | |
+| Charge streams on every core | About 270 ms at any number of cores | The passes over the relays, the carried rounding, the hash and the write stay serial |
+| Compute the charges ahead, and check them at the boundary | About 270 ms | The rounding makes each stream depend on all earlier ones |
+| Slices, with the ledger's time held at the epoch's end | About 200 ms | See below |
+
+Slices are the only option that reaches the target. The first design said that evidence would simply wait. A check against the code found more:
+
+- A slice cannot be a seal: twelve more rounds would count toward every relay's absence. It needs an entry kind of its own, and a driver for it.
+- A publisher's report that arrives between a stream's charge and the epoch's start would be marked as settled and never paid. Each slice must therefore also refund and restart its streams.
+- The relays' earnings, the late payments and the reported time of each sponsor must be in snapshots, and the books must reconcile between two slices.
+- The archive, `GetSettlement`, statements and both checkers must join the slices' charges, and no simulation would reach that path without a parameter for the slice's size.
+
+That is about 400 lines in the code that moves money (guessed), for one pause of under a second in ten minutes, at ten times the required size.

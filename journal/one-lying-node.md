@@ -16,7 +16,7 @@ rules can censor, stall or fork; that must be detectable, and must move no money
 3. **A member's word is an `Attestation`:** its node key's signature of a kind, the network, the lineage and a body. Seal windows, sightings and checkpoints use it.
 4. **A seal needs a majority's windows** (rules 4). Each member signs, for the next round only, the times that it might choose as the leader.
 5. **Relays are the second source of time** for a step of over two minutes.
-6. **A client believes what two members say:** results of transactions, members, routes, keys, run logs and final errors. A view watches two members, and publishes a state that both have shown.
+6. **A client believes what two members say:** results of transactions, answers to queries, events and final errors. A view, and `Client.Watch`, follow two members, and yield a state that both have shown.
    A node refuses a client only if it lacks the history marks of two members. Members that were added under rules 4 are learned from any one, by their approvals.
 7. **Members sign each checkpoint,** and compare. `verify --follow` replays the history and saves two different checkpoints of one round as a proof.
 
@@ -48,19 +48,21 @@ A live node that has diverged now exits on a majority's heads alone. Peers of th
 
 None of the rejected ones was built. The second member could send hashes instead of records; that is untried.
 
-**Leases.** A lying leader can withhold entries from a follower and answer its read index, so two members showed a superseded run as the last one, for ever.
+**Queries and events.** Balances, records, lists and events were at first one node's word. The choice was made again for them:
 
-| Option | Judgement |
-|---|---|
-| The follower compares its applied index with its peers' reports | Of three nodes only one other honest peer is ahead, and it could be the liar |
-| The publisher starts its lease at the answer's time | It needs the network's time, which it has from the same two members |
-| The answer states its age | A liar shortens every lease, unless ages must match too |
-| A node answers only from a recent state (chosen) | Transactions already wait for that. The overlap lasts 68 s longer, and a ledger that seals no round renews no lease |
+| | Checkpoint proofs (computed) | Two members (measured) |
+|---|---|---|
+| Delay | Up to a round, 2 s, for every changed record | That of the slower of two concurrent calls |
+| A page of 2,000 streams | 1 MB of paths, and no proof of an omission without an index for each filter and order | Sent twice. 400,000 streams take 3.0 s, against 1.5 s from one node on a quieter machine |
+| A settlement | Rehashes a tree over all 46,000 relays and streams | Nothing |
+| Holds against | Any minority | One liar |
 
-A node's clocks are the majority's. So a follower that restarts on the old state, and has a majority only with the liar, believes the liar's frozen clock; a review found that. Its own clock
-would close that case, but one crash and one fast clock among three nodes would then stop every confirmation. The threat model states it instead.
+Proofs are the stronger of the two only on ledgers of five or more, against two colluding members, who can already pay an absent relay. Verdicts and payments, which matter most, [have proofs](small-proofs.md) too.
 
-The test delays the seals by a dispute of clocks, not by a modified leader; the follower sees the same. The tests of the other lies now run on five nodes too.
+- **Wrong guess: that concurrent calls read at one point of the log.** They do on loopback. An independent review put the members 0, 35 and 70 ms away, and one of four reads of a balance that changed 200 times a second failed after 10 s.
+  After all members have differed, each now reads just after its next seal. Running that read on the applying goroutine would make the match certain, and would let anonymous callers delay transactions.
+- **Wrong guess: that a common prefix suffices for events.** A liar could answer with one event each time, and was never outvoted. A batch must now be half as long as the other.
+- `GetNetworkStanding` sums every stream and changes with each report, so it stays one node's word.
 
 ## Wrong guesses
 
@@ -75,18 +77,4 @@ The test delays the seals by a dispute of clocks, not by a modified leader; the 
 
 ## Throughput
 
-The target was twice etcd's writes with every node checking. **It is missed.** `bench-peers --only ledger --ledger-duration 5s`, idle, alternating:
-
-| Version | Writes/s | etcd's | Ratio | Server CPU for each, µs |
-|---|---|---|---|---|
-| Third release: one node checks, and nobody confirms | 52,201; 51,541; 57,045 | 31,061; 30,882; 34,164 | 1.68; 1.67; 1.67 | 126; 121; 112 |
-| Every node checks once, and a second confirms | 25,667; 26,332; 26,051 | 31,916; 34,991; 32,417 | 0.80; 0.75; 0.80 | 271; 264; 262 |
-| That, with each batch checked on every core (f25d1345) | 25,245; 27,313; 27,735 | 29,892; 33,081; 32,640 | 0.84; 0.83; 0.85 | 292; 272; 274 |
-
-The second row ran in a set of its own. A cache of verified digests makes it five checks of a transaction instead of seven; its gain was not measured alone, and neither was the cost of the confirmation.
-A profile gave signatures 55% of the servers' time. I expected more from the last row, because the applying goroutine had 61% of it.
-
-**Roofline.** A batched check costs about 25 µs, so five nodes spend 125 µs on a write before anything else. Twice etcd's rate on the same ten cores leaves about 155 µs at full use, and the rest of a write takes about 95.
-The benchmark's batches of 64 have about 37 different signers, so one signature for each signer and batch saves only 42% of the checks (computed).
-One signature for a client's batch needs either an aggregate signature, for which no well-kept library exists, or a session key to which each account delegates. The latter adds about 300 bytes to a transfer of 140, for ever,
-and would reach about 1.5 times etcd (guessed). Full scale needs 13 transactions a second, so neither was built.
+Checking every signature on every node halved the ledger's writes. [shared-signatures](shared-signatures.md) has the figures and the remedies.

@@ -31,7 +31,13 @@ sessions from the newest. A network whose members changed under rules 1 may have
 ## A case
 
 The closing record has every panel and vote. The proof adds each panel's signed round and the membership, which the panel names by its hash, so the membership needs no inclusion proof of
-its own; its record is the settlement. The jurors' signatures are left out: they would need each juror's key at that time, and every node has checked them.
+its own; its record is the settlement. The jurors' signatures are left out.
+
+| Adversary | With the signatures (21 records of about 300 bytes, and the records that bind the keys) |
+|---|---|
+| A minority of members | Adds nothing. A round needs a majority's shares, so an honest member has checked each vote against the juror's key |
+| A majority | Adds nothing. The membership and each binding of a key are records that the same majority signs, so it seats jurors whose keys it holds. Only a replay shows that their stakes were paid |
+| One member, before rules 4 | Would help: only the node that took a vote checked it. `verify` prints a caveat for such a proof, and an export shows the signatures |
 
 ## Signed states
 

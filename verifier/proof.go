@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/proof"
 )
 
@@ -23,6 +24,8 @@ type ProofReport struct {
 	Payment    *apiv1.Payment
 	// Epoch is that of Payment.
 	Epoch uint64
+	// Caveats says, in one sentence each, what this proof does not show although others do.
+	Caveats []string
 }
 
 // EncodeProof returns the content of a proof file.
@@ -68,6 +71,9 @@ func VerifyProof(genesisHash Hash, proven *apiv1.Proof) (*ProofReport, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if report.Case != nil && report.Case.RulesVersion < machine.AttestedRulesVersion || proven.GetPayment().GetSettlement() != nil {
+		report.Caveats = []string{"Before rules 4, one member could forge the transactions behind this record. An export shows their signatures."}
 	}
 	return report, nil
 }

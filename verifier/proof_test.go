@@ -96,12 +96,14 @@ func TestProofsShowEachPaymentAndAnEjection(t *testing.T) {
 			report, err := h.verifyProof(proven)
 			require.NoError(t, err)
 			require.True(t, payment.EqualVT(report.Payment))
+			require.Equal(t, rulesVersion == 3, len(report.Caveats) > 0)
 			_, err = verifier.VerifyProof(verifier.Hash{1}, proven)
 			require.ErrorIs(t, err, verifier.ErrWrongNetwork)
 		}
 		report, err := h.verifyProof(h.proveEjection())
 		require.NoError(t, err)
 		require.True(t, h.ejection.EqualVT(report.Case))
+		require.Equal(t, rulesVersion == 3, len(report.Caveats) > 0)
 	}
 }
 

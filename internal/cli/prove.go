@@ -100,6 +100,7 @@ func (c *verifyCommand) verifyProof(s *session, content []byte) error {
 	if err != nil {
 		return fmt.Errorf("verification of %s failed: %w", c.File, err)
 	}
+	s.printCaveats(report.Caveats)
 	record := output.NewRecord("verified", true).
 		Add("network_name", report.NetworkName).
 		Add("genesis_hash", report.GenesisHash).

@@ -85,9 +85,7 @@ func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifie
 	if err != nil {
 		return nil, false, fmt.Errorf("verification of %s failed: %w", path, err)
 	}
-	for _, caveat := range report.Caveats {
-		_, _ = fmt.Fprintln(s.streams.Error, "caveat:", caveat)
-	}
+	s.printCaveats(report.Caveats)
 	return report, f.GenesisHash != protocol.Hash{}, nil
 }
 
@@ -147,4 +145,10 @@ func (c *verifyCommand) Run(s *session) error {
 		Add("settled_epoch_count", report.SettledEpochCount).
 		Add("payment_count", report.PaymentCount).
 		Add("total_paid", report.TotalPaid))
+}
+
+func (s *session) printCaveats(caveats []string) {
+	for _, caveat := range caveats {
+		_, _ = fmt.Fprintln(s.streams.Error, "caveat:", caveat)
+	}
 }

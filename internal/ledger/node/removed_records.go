@@ -16,12 +16,9 @@ import (
 // Under rules 4, withdrawn relays and refunded streams leave the live state for the archive. A query reads the state first,
 // so it misses no record that moves meanwhile.
 
-// removedRulesVersion is the first version of the rules that removes records.
-const removedRulesVersion = 4
-
 // queryRemoved returns nil without waiting for the archive if that can hold no removed record.
 func queryRemoved[Response any](ctx context.Context, s *service, query func(*archive.Archive) (*Response, error)) (*Response, error) {
-	if s.ledger.summary.Load().status.RulesVersion < removedRulesVersion {
+	if s.ledger.summary.Load().status.RulesVersion < state.RemovalRulesVersion {
 		return nil, nil
 	}
 	return queryArchive(ctx, s, query)

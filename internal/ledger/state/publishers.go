@@ -37,7 +37,7 @@ func (s *State) releasePublisher(key identity.PublicKey, sponsorID uint32) {
 	delete(s.streamsByPublisher, key)
 	delete(s.liveStreamCounts, key)
 	s.publishers[key] = &statepb.PublisherRecord{Key: key.Bytes(), SponsorId: sponsorID}
-	if s.rules.version >= removalRulesVersion {
+	if s.rules.version >= RemovalRulesVersion {
 		s.publishers[key].ReleaseEpoch = s.header.Epoch
 	}
 }

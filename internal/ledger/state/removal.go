@@ -19,8 +19,8 @@ import (
 // hands their last records to the archive.
 
 const (
-	// removalRulesVersion is the first version of the rules that removes records.
-	removalRulesVersion = 4
+	// RemovalRulesVersion is the first version of the rules that removes records.
+	RemovalRulesVersion = 4
 	// minRetention is also how old the read may be on which a sponsor bases the creation of a stream.
 	minRetention = 30 * time.Minute
 	// maxRemovedBytes bounds the relays in the event, and the streams. The rest wait for the next epoch.
@@ -33,7 +33,7 @@ const (
 // and only while no pending draw can name a record.
 func (s *State) removeEndedRecords() {
 	header := s.header
-	if s.rules.version < removalRulesVersion || header.RemovalEpoch >= header.Epoch || header.PendingDraw != nil ||
+	if s.rules.version < RemovalRulesVersion || header.RemovalEpoch >= header.Epoch || header.PendingDraw != nil ||
 		2*(int64(s.GetNextEpochEnd())-header.TimeMs) > s.parameters.EpochMs {
 		return
 	}

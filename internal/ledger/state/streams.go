@@ -170,7 +170,7 @@ func (s *State) stopStream(closed *stream) {
 	if s.rules.keepsLastRelays {
 		closed.LastRelayIds = slices.Clone(record.RelayIds)
 	}
-	if s.rules.version >= removalRulesVersion {
+	if s.rules.version >= RemovalRulesVersion {
 		closed.ClosedAtMs = s.header.TimeMs
 	}
 	s.setPositionCount(closed, 0)
