@@ -263,3 +263,10 @@ func TestWrongSegmentSizeIsDamage(t *testing.T) {
 	require.NoError(t, fileSystem.Remove("/history/"+listFiles(t, fileSystem, "/history", "layout", "")[0]))
 	require.ErrorIs(t, openStore(t, fileSystem).Rewind(buildDatedTree(datedRecordCount)), historystore.ErrCorrupt)
 }
+
+func TestMissingColdDirectoryMattersOnlyWithAColdSegment(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	require.NoError(t, createDatedStore(t, fileSystem).Compact(t.Context(), historystore.Retention{SegmentBytes: testRetention.SegmentBytes}, 0))
+	require.NoError(t, historystore.WriteFile(fileSystem, "/history/"+listFiles(t, fileSystem, "/history", "layout", "")[0], []byte("/damaged")))
+	require.NoError(t, openStore(t, fileSystem).CheckColdDirectory(), "the scrubber would pause for good")
+}

@@ -26,7 +26,7 @@ func (m *Machine) ReplayChecked(records [][]byte, allowsLineages bool) (hashes [
 		recordIndex uint64
 	}
 	var unverified []reveal
-	for index, proposal := range CheckProposals(m.state.GetNetworkID(), entries) {
+	for index, proposal := range CheckInParallel(m.state.GetNetworkID(), entries) {
 		recordIndex, previous := m.GetRecordCount(), m.signedCheckpoint
 		applied, err := m.replayProposal(proposal, records[index], allowsLineages)
 		if err != nil {

@@ -106,7 +106,7 @@ type Batch struct {
 // CheckBatch is the part of Apply that may run beside reads.
 func (m *Machine) CheckBatch(commands [][]byte) Batch {
 	unrecorded := m.recorded.takeCommands(commands)
-	return Batch{proposals: checkInParallel(m.machine.GetState().GetNetworkID(), unrecorded), commands: commands, unrecorded: unrecorded}
+	return Batch{proposals: machine.CheckInParallel(m.machine.GetState().GetNetworkID(), unrecorded), commands: commands, unrecorded: unrecorded}
 }
 
 // ApplyBatch is the rest of Apply.

@@ -1,28 +1,27 @@
-package machinestore
+package machine
 
 import (
 	"runtime"
 	"sync"
 
-	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // minChunkSize is the number of signatures from which a batch verification is near its lowest cost for each.
 const minChunkSize = 16
 
-// checkInParallel is machine.CheckProposals on every core. Signatures are most of the cost of an entry, and the goroutine
+// CheckInParallel is CheckProposals on every core. Signatures are most of the cost of an entry, and the goroutine
 // that applies entries would otherwise limit the throughput.
-func checkInParallel(network protocol.NetworkID, commands [][]byte) []machine.Proposal {
+func CheckInParallel(network protocol.NetworkID, commands [][]byte) []Proposal {
 	chunkCount := min(len(commands)/minChunkSize, runtime.GOMAXPROCS(0))
 	if chunkCount <= 1 {
-		return machine.CheckProposals(network, commands)
+		return CheckProposals(network, commands)
 	}
-	proposals := make([]machine.Proposal, len(commands))
+	proposals := make([]Proposal, len(commands))
 	var chunks sync.WaitGroup
 	for index := range chunkCount {
 		start, end := index*len(commands)/chunkCount, (index+1)*len(commands)/chunkCount
-		chunks.Go(func() { copy(proposals[start:end], machine.CheckProposals(network, commands[start:end])) })
+		chunks.Go(func() { copy(proposals[start:end], CheckProposals(network, commands[start:end])) })
 	}
 	chunks.Wait()
 	return proposals
