@@ -175,7 +175,19 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 		(status != subscribercore.StatusLive || source.relay == s.stats.PrimaryRelay)
 	isInvalid := fault != subscribercore.FaultDisconnected
 	isUrgent := isRouteStale || isLastResort && (isInvalid || status == subscribercore.StatusUnreachable)
-	if isUrgent || isInvalid || isRefusal && refusal.Code != apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN { // A mere failover needs no issuer.
+	if isUrgent || isInvalid || isRefusal && mayGrantResolve(refusal.Code, source.relay == s.stats.PrimaryRelay && s.ticket.GetBestEffort()) {
 		s.refreshGrantLocked(isUrgent)
+	}
+}
+
+// mayGrantResolve is false for the refusals that only call for another relay. A best-effort ticket may get a position with room.
+func mayGrantResolve(code apiv1.CloseCode, isBestEffortPrimary bool) bool {
+	switch code {
+	case apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED:
+		return true
+	case apiv1.CloseCode_CLOSE_CODE_OVERLOADED, apiv1.CloseCode_CLOSE_CODE_DISPLACED:
+		return isBestEffortPrimary
+	default:
+		return false
 	}
 }

@@ -70,6 +70,18 @@ func TestFailoverAsksNoIssuer(t *testing.T) {
 	require.EqualValues(t, 1, subscription.GetStats().Grants)
 }
 
+func TestFullBackupAsksNoIssuer(t *testing.T) {
+	n := startNetwork(t, longEpochOptions)
+	subscription, primary := n.subscribe()
+	n.setFilters(func(wire.Frame) []byte {
+		return wire.EncodeControl(wire.TypeClose, &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_OVERLOADED})
+	})
+	primary.setFilter(filterBatches(dropFrame))
+	n.publishBatches(1)
+	n.ledger.WaitUntil("each backup has refused twice", func() bool { return subscription.GetStats().Dials > 2*relayCount })
+	require.EqualValues(t, 1, subscription.GetStats().Grants)
+}
+
 // forgeRoutes makes every relay send, once, routes without a relay that a subscription must ignore.
 func (n *testNetwork) forgeRoutes() {
 	network, route := n.ledger.Client.NetworkID(), n.getRoute()

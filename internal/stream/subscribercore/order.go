@@ -232,7 +232,7 @@ func (s *Subscription) skipMissing(limit protocol.Sequence) {
 }
 
 func (s *Subscription) reportLostRange(after, until protocol.Sequence) {
-	if after == 0 { // No relay knew the stream when the subscription started, so the range may precede it.
+	if after == 0 && s.order.runStart == 0 { // No relay knew the stream when the subscription started, so the range may precede it.
 		s.reportPossibleGap(0, until)
 		return
 	}

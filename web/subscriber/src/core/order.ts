@@ -198,6 +198,6 @@ export function skipMissing(core: Core, limit: Sequence): void {
 
 function reportLostRange(core: Core, after: Sequence, until: Sequence): void {
   // No relay knew the stream when the subscription started, so the range may precede it.
-  if (after === 0n) return reportPossibleGap(core, 0n, until);
+  if (after === 0n && core.order.runStart === 0n) return reportPossibleGap(core, 0n, until);
   core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: false });
 }

@@ -312,7 +312,13 @@ export class Driver {
     const isUnassigned = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED;
     const isRouteStale = isUnassigned && (getCoreStatus(this.core) !== "live" || relayId === this.primaryRelayId);
     if (isRouteStale || (isLastResort && (isInvalid || !this.core.hasOpenLink))) this.keeper.refreshGrant("urgent");
-    else if (isInvalid || (cause instanceof CloseError && cause.close.code !== CloseCode.SHUTTING_DOWN)) this.keeper.refreshGrant("due"); // A mere failover needs no issuer.
+    else if (isInvalid || (cause instanceof CloseError && this.mayGrantResolve(cause.close.code, relayId))) this.keeper.refreshGrant("due");
+  }
+
+  /** False for the refusals that only call for another relay. A best-effort ticket may get a position with room. */
+  private mayGrantResolve(code: CloseCode, relayId: RelayId): boolean {
+    if (code === CloseCode.OVERLOADED || code === CloseCode.DISPLACED) return relayId === this.primaryRelayId && this.keeper.credentials.ticket.bestEffort;
+    return code === CloseCode.UNAUTHORIZED || code === CloseCode.TICKET_EXPIRED || code === CloseCode.NOT_ASSIGNED;
   }
 
   private createStatement(relayId: RelayId, service: Service): Statement {
