@@ -9,11 +9,52 @@ and repairs, which caused lateness. [Earlier attempts](subscriber-overload.md) u
 ## Model
 
 1. **A relay measures its queue delay:** four times a second, the time from a timer to a task on each event loop. It states the mean of the last eight
-   but the longest in each acknowledgement. A pause is one sample, so it changes nothing.
-2. **The publisher spaces a stream's batches** by 32 times the delay that a majority of its relays states, and by at most half of the deadline. The rule is proportional and has no
-   memory, so it ends with the overload. A minority cannot slow a stream, and no relay slows another stream.
+   but the longest in each acknowledgement. A pause is one sample, so it changes nothing. The value falls with a half-life of 2.7 s.
+2. **The publisher spaces a stream's batches** by 32 times the delay that three quarters of its relays state, and by at most half of the deadline. The rule is proportional, so a
+   slightly busy host adds little. No relay slows another stream.
 3. **An overloaded subscriber process handles events in the order of arrival,** two for each processor at a time. A timeout thus waits behind the frame that answers it, and the
    application does not wait behind thousands of readers.
 4. **It paces the dials that only suspect a relay,** while an event waits over 100 ms. A closed connection, a proven omission and a subscription's start dial at once.
 
 A page needs neither 3 nor 4: its event loop is already in order, and it has few subscriptions.
+
+## Results
+
+Thousands of deliveries a second, with all 23 processes on one core of an idle 32-core EPYC. The variants ran side by side on separate cores, three times, from the branch
+`streams-overload-switches`. 20,400, 102,000 and 408,000 are offered.
+
+| Variant | 10 times | 50 times | 200 times |
+|---|---|---|---|
+| Only 3 and 4 | 7, 7, 9 | 5, 6, 5 | 4, 7, 3 |
+| Only 1 and 2, by a majority and without the decay | 19, 20, 19 | 37, 97, 85 | 3, 24, 19 |
+| And 3 | 19, 19, 19 | 99, 97, 100 | 76, 105, 120 |
+| And 4 | 19, 19, 20 | 97, 98, 99 | 80, 140, 189 |
+| And the decay | 20, 20, 20 | 86, 99, 101 | 99, 203, 138 |
+| **And three quarters in place of a majority: chosen** | 20, 20, 19 | 95, 99, 99 | 122, 130, 201 |
+
+The runs differ more than the last three rows do, so the gains of 4 and of the decay are likely, not shown. Without 3, on a shared machine, 4 cut the repairs from 57,000 to 200 a second, in one run each.
+[docs/benchmarks.md](../docs/benchmarks.md#overload) has the final code's figures.
+
+## Tried and not kept
+
+| Variant | Result |
+|---|---|
+| A factor of 8, 16 or 64 | At 200 times: 85 to 116; 88 to 140, both with a limit of a quarter of the deadline; 87 to 168. With 8 the p99 at 50 times reached 17 s. |
+| The median of the probes | A probe that waited 17 s counted once, and the median stayed at 115 ms or less. 15,000 to 19,000 deliveries/s. |
+| A busy relay tries no peers, and does not verify the ring's duplicates | 77, 114 and 182 at 200 times, against 80, 140 and 189. Long batches already keep relays timely. |
+| The event loop gives tasks as much time as reads | Worse in three of four pairs of runs. |
+| The simulator records deliveries in bulk | No gain: it held its mutex as long in total. |
+| A subscription stops reading while the application is behind and the process busy | Not built: a program that reads rarely would lose its 4 MiB on any busy host. |
+
+## Wrong guesses
+
+- That dials were the main waste. Without longer batches, pacing them gains nothing.
+- That a subscriber process with a long run queue is merely late. Its readers kept filling their queues, while the application's goroutines waited behind a preempted holder of a
+  mutex, and got nothing for 10 s at a time. Any application with one lock would see that, so the library now keeps the run queue short.
+
+## Costs
+
+- Publish times are those of the seal, so a held message is not late. Colluders with three quarters of a route can hold its stream at half of the deadline, unseen, and make its audit samples that much longer.
+  With 40% of the positions they have 9% of the routes of five; a majority would be 32%.
+- Batches over 250 ms apart are no burst, so a frozen primary is then noticed after about four of them. A closed connection is noticed at once.
+- Only relays can lengthen batches. A subscriber that alone is too slow falls behind, and catches up later.

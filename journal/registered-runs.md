@@ -59,7 +59,7 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 |---|---|
 | A lying ledger leader answers a read with an old log | `GetRunLogs` needs two members, which stops a lying follower. It does not stop the leader: a follower takes its read index from the leader, which can keep it behind, and both then return the old log. That lengthens a lease, so a superseded run can confirm unreported. The planted bug `stale-read` shows the effect; the two-member case was read from the code, not run. |
 | A restore loses a rise of `max_offline`, or its backup precedes rules 4 | The anonymous run ends too early, or is missing. |
-| Every relay restarts after the last `Close` | A new subscription starts at 0, and reports a needless gap at the next run. |
+| Every relay restarts after the last `Close`, or is replaced | A new subscription starts at 0, and reports a [needless gap](bugs/start-at-empty-relays-gives-gap.md) at the next run. |
 | Anyone can state a false cursor | It costs a renumbering, which is free. The wait doubles with each, up to half of the retention time. |
 
 ## The simulation

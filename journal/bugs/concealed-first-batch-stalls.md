@@ -27,5 +27,8 @@ until its primary had shown a burst, and that relay sent its head when a burst b
 subscription has two connections in place of one. Issuers fill 75% of a relay's capacity with primaries, so a full network has room for only a third of those links, and
 the idle links would compete with live backups for it. And when the second relay concealed the stream too, nothing arrived in the test's 60 s, as without the change.
 
+**Further options,** on paper. A signed promise of the next frame's time helps only once the subscriber has a frame of the burst. Shorter heartbeats for streams that declare a rate
+move the same cost to their idle subscriptions. With one feed, the longest stall times the rate of idle frames is constant.
+
 **Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/stream/subscribercore requires the documented bound, and has
 the second as an expected failure.

@@ -9,7 +9,7 @@ Status: not reproduced
 **Attempt.** A smaller run that had spare CPU: 40 relays, 20 streams and 1,200 subscribers, an eightfold audience on 30% of the streams for
 100 s, and meanwhile two partitions and two outages of 30% and 50% of a site's relays. All 770,865 owed messages arrived, and the p99 stall after
 a kill was 0.3 s. The original size was not run again. The simulator counts a message as missing if it is late at a subscription's end, so the
-likely cause is [overload](goodput-falls-under-overload.md).
+likely cause is [overload](fixed/goodput-falls-under-overload.md).
 
 **Second attempt.** 30 relays, 20 streams, 300 subscribers, `T` = 40 s, the same crowd for 80 s, a partition of 100 s, and an outage of 30% of the minority's relays.
 Each row is one run on a busy machine, and none missed a message.

@@ -13,7 +13,7 @@ Six later runs, alternating 107f1bf6 and c70613fc, failed once, on the later com
 The five others admitted 2,460 to 3,014 devices a second.
 
 **Cause.** Not traced. The devices share 28 cores with the relays, the ledger and the publisher. At 4 to 7 ms of CPU for each device and the 3,900 joins a second of the
-smaller run, they alone need 16 to 27, so [overload](goodput-falls-under-overload.md) is a candidate. The benchmark ignores the errors of `Publish`, so a stalled publisher has the same symptom.
+smaller run, they alone need 16 to 27, so [overload](fixed/goodput-falls-under-overload.md) is a candidate. The benchmark ignores the errors of `Publish`, so a stalled publisher has the same symptom.
 
 **Not tried.** Report the subscription's `GetStatus` and the publisher's errors at the failure, or run the devices on another machine.
 

@@ -13,7 +13,7 @@ A burst above that is delayed for every subscriber.
 
 **Failed attempt.** The publisher slowed only when a majority of the relays asked. With a `history_mib` of 64 and a reader at 3 MB/s, a burst of 70 MB
 then took 10 s in place of 32 s, and the reader got 5,653 of 7,000 confirmed lines in place of all. One run each; that build also had the attempt of
-[goodput-falls-under-overload](goodput-falls-under-overload.md). A loss is worse than the delay, so a fix needs a backlog on disk, which was not built.
+[goodput-falls-under-overload](fixed/goodput-falls-under-overload.md). A loss is worse than the delay, so a fix needs a backlog on disk, which was not built.
 
 **No further attempt** (by reasoning). A burst's excess over the reader's rate must be stored, dropped or delayed. Dropping it is the failed attempt. A store of any bounded size,
 whether on a relay's disk or in the publisher's buffer, only raises the size of the burst that is delayed, as `history_mib` does. A store at the subscriber does not help one whose link is slow.

@@ -1,8 +1,6 @@
 # A host that is short of CPU delivers less as its load rises
 
-Status: open
-
-Known issue (Stalls and wrong reports): A relay host that is short of CPU delivers less as its load rises.
+Status: fixed
 
 **Found by** the scenario `overload` with all its processes on one core.
 
@@ -33,8 +31,6 @@ Only the last variant helps, and two of its three runs had no fall. But it turns
 the median delay of the following seconds from 1 ms to 419 ms. A primary that then froze stalled the subscriber for 5.1 s in place of 0.7 s, because batches that far apart are
 no burst. One run each. By reading, one stream's relays could also delay every stream of its publisher. That is worse than the bug.
 
-**Not tried.** The last variant with a trigger that needs several seconds of late acknowledgements above the path's least delay. The slower failover would remain during an overload.
+**Fix.** Relays measure and state their queue delay, which a pause does not raise, and publishers lengthen their batches with it. [overload](../../overload.md) has the design and the figures.
 
-[subscriber-overload](../subscriber-overload.md) has the profile, and three attempts that changed nothing beyond the noise.
-
-**Test.** `test/reproductions/clients/goodput-falls-under-overload.sh`, which makes up to four runs.
+**Tests.** `TestBatchesLengthenWithTheDelayOfMostRelaysUpToHalfTheDeadline` in internal/stream/publishercore, `TestDialsWaitOnlyWhileTheProcessIsOverloaded` in subscriber, and `scenarios/overload.toml`.

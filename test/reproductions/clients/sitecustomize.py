@@ -1,1 +1,0 @@
-../sitecustomize.py
