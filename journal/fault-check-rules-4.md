@@ -104,7 +104,7 @@ Runs of the restored checks, by the model that wrote them, at a load of 40 to 18
 | a12cbff4 | 6005 `plain`, 6006 `growth` | 364 | 832,372 | [A clock step paid a stopped relay](bugs/fixed/clock-step-pays-a-stopped-relay.md); [a suspension outlasted its absence](bugs/fixed/suspension-outlasts-absence.md) |
 | b3efb5e2 | Those, and 6004 `third_upgrade` | 590 | 1,286,805 | No check failed. The harness reported two publishers' exits for a restore, which it excused only before a restart. One log showed [expired reports](bugs/fixed/slow-clock-expires-reports.md) |
 
-All 14 planted bugs were tried. "Acknowledgement before replication" had become invisible, because the response gate withholds the answer and a minority seals no round; its patch now removes the gate too.
+All 14 planted bugs are caught. "Acknowledgement before replication" had become invisible, because the response gate withholds the answer and a minority seals no round; its patch now removes the gate too.
 
 `withholding` failed once in another run: a partition of 9 s cost 1.35 s, where it expects 1.5 s. All 12 subscribers had sent receipts, so that is no sampling error. By reading, a receipt's outage ends with the last unanswered
 request, and an epoch's end within the first deadline leaves less unclaimed time to offset that. Three other partitions claimed 2.0 to 2.9 s. That code is the third release's. The check is unchanged, and can fail so again.

@@ -115,7 +115,7 @@ func (s *Stream) registerRun(now time.Time) {
 	case s.phase == phaseStopped:
 	case !r.isInterrupted:
 		s.proposeGeneration(now, r.provisional)
-	case s.phase == phaseRunning:
+	case s.phase == phaseRunning && !s.awaitsStandby(now, s.findBlockingGeneration(now)):
 		s.proposeGeneration(now, max(r.read.getNextGeneration(), s.getGeneration()+1))
 	}
 }
@@ -175,17 +175,24 @@ func (s *Stream) followPredecessor(now time.Time, predecessor *apiv1.Run) {
 func (s *Stream) reviewNumbering(now time.Time) {
 	r, blocking := &s.run, s.findBlockingGeneration(now)
 	generation := min(max(r.read.getNextGeneration(), blocking+1), runlog.GetMaxGeneration(r.read.Time))
+	if s.countMessages() >= s.config.MaxRunLength/2 || !s.awaitsStandby(now, blocking) && blocking != 0 {
+		s.proposeGeneration(now, generation)
+	}
+}
+
+// awaitsStandby reports whether the run must leave the one with the blocking generation more time to register, and then schedules a read.
+func (s *Stream) awaitsStandby(now time.Time, blocking wire.Generation) bool {
+	r := &s.run
 	if blocking == 0 {
 		r.blockedSince = time.Time{}
-	} else {
-		r.blockedSince = cmp.Or(r.blockedSince, now)
+		return false
 	}
+	r.blockedSince = cmp.Or(r.blockedSince, now)
 	dueAt := r.blockedSince.Add(renumberingDelay)
-	if s.countMessages() >= s.config.MaxRunLength/2 || blocking != 0 && !now.Before(dueAt) {
-		s.proposeGeneration(now, generation)
-	} else if blocking != 0 {
+	if now.Before(dueAt) {
 		s.scheduleRead(dueAt)
 	}
+	return now.Before(dueAt)
 }
 
 func (s *Stream) scheduleRead(dueAt time.Time) {

@@ -204,6 +204,28 @@ func TestStandbyDoesNotYieldToARunThatRegisteredAgainAfterARestore(t *testing.T)
 	standby.publishConfirmed("a")
 }
 
+func TestProvisionalStandbyRegistersFirstAfterARestore(t *testing.T) {
+	for standbyDelay, expectsStandby := range map[time.Duration]bool{renumberingDelay / 2: true, 2 * renumberingDelay: false} {
+		w := newWorld(t)
+		running := w.startPublisher()
+		running.isCutOffFromLedger = true
+		w.advanceTime(time.Second)
+		standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+		standby.isCutOffFromLedger = true
+		standby.publishAll("a")
+		w.advanceTime(2 * startMargin)
+		running.publishAll("b") // The relays answer with the standby's run.
+		runlog.RecordRestore(&w.log, protocol.NewTimestamp(w.now), runlog.DefaultMaxOffline.Milliseconds())
+		w.advanceTime(time.Second)
+		running.isCutOffFromLedger = false
+		running.requestLedger()
+		w.advanceTime(standbyDelay)
+		standby.isCutOffFromLedger = false
+		w.advanceTime(4 * renumberingDelay)
+		require.Equal(t, []bool{expectsStandby, !expectsStandby}, []bool{running.IsSuperseded(), standby.IsSuperseded()}, "delay of %v", standbyDelay)
+	}
+}
+
 func TestFullGenerationContinuesWithoutAGapOrProvisionally(t *testing.T) {
 	w := newWorld(t)
 	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MaxRunLength = 4 })
