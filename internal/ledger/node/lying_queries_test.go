@@ -70,25 +70,23 @@ func (n *lyingNetwork) lieInQueries(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound, "the liar has a verdict for a case that does not exist")
 }
 
+// lyingEventService answers from its own copy of the first events, and so sooner than an honest member.
 type lyingEventService struct {
 	apiv1connect.UnimplementedLedgerServiceHandler
-	honest     apiv1connect.LedgerServiceClient
+	events     []*apiv1.Event
 	alterBatch func(*apiv1.WatchEventsResponse)
 }
 
-func (s lyingEventService) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequest, stream *connect.ServerStream[apiv1.WatchEventsResponse]) error {
-	batches, err := s.honest.WatchEvents(ctx, request)
-	for err == nil && batches.Receive() {
-		s.alterBatch(batches.Msg())
-		err = stream.Send(batches.Msg())
-	}
-	return err
+func (s lyingEventService) WatchEvents(_ context.Context, request *apiv1.WatchEventsRequest, stream *connect.ServerStream[apiv1.WatchEventsResponse]) error {
+	batch := (&apiv1.WatchEventsResponse{Events: s.events[min(int(request.FirstSequence)-1, len(s.events)):], NextSequence: uint64(len(s.events) + 1)}).CloneVT()
+	s.alterBatch(batch)
+	return stream.Send(batch)
 }
 
 func (n *lyingNetwork) lieInEvents(t *testing.T) {
 	readUntilSettlement := func(ledger *client.Client) (events []*apiv1.Event) {
 		require.ErrorIs(t, ledger.WatchEvents(n.NewContext(), &apiv1.WatchEventsRequest{FirstSequence: 1}, func(sequence uint64, event *apiv1.Event) error {
-			if events = append(events, event); event.GetEpochSettled() != nil {
+			if events = append(events, event); event.GetEpochSettled().GetEpoch() == 2 {
 				return errWatchComplete
 			}
 			require.EqualValues(t, len(events), sequence)
@@ -111,9 +109,11 @@ func (n *lyingNetwork) lieInEvents(t *testing.T) {
 			batch.NextSequence, batch.Events = batch.NextSequence-uint64(len(batch.Events)), nil
 		},
 	} {
-		_, handler := apiv1connect.NewLedgerServiceHandler(lyingEventService{honest: newRawClient(n.Cluster, n.getHonestID()), alterBatch: alterBatch})
+		_, handler := apiv1connect.NewLedgerServiceHandler(lyingEventService{events: expected, alterBatch: alterBatch})
 		n.lyingHandler.Store(new(http.HandlerFunc(handler.ServeHTTP)))
-		require.True(t, (&apiv1.Outcome{Events: expected}).EqualVT(&apiv1.Outcome{Events: readUntilSettlement(n.newMisledClient())}), name)
+		for range 5 {
+			require.True(t, (&apiv1.Outcome{Events: expected}).EqualVT(&apiv1.Outcome{Events: readUntilSettlement(n.newMisledClient())}), name)
+		}
 	}
 }
 
