@@ -21,6 +21,6 @@ Two juries that count misses share the same time, so other partial downtime also
 **Partial fix.** A third record, between the two, lengthens the window; see [time-to-ejection](../time-to-ejection.md). Partial path faults in short epochs belong to
 [scenarios-miss-droppers](scenarios-miss-droppers.md).
 
-At `T` = 80 s none of 32 seeds then misses the relay, and at 40 s 9 still do.
+At `T` = 80 s none of 32 seeds then misses the relay, and at 40 s 10 still do.
 
 **Test.** `TestDeclaredGapsAreEjectedInShortEpochs` in internal/sim/trials, an expected failure at 40 s.

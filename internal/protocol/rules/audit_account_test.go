@@ -66,6 +66,16 @@ func TestAccountGivesOutItsWholeWindowWithinTwoEpochs(t *testing.T) {
 	require.InDelta(t, rules.WindowEpochs, floats.Sum(spending[firstTick:firstTick+2*epochTicks+1]), 1e-9)
 }
 
+func TestAccountSustainsNearlyItsWholeShare(t *testing.T) {
+	const demand = 0.95 / epochTicks
+	var account rules.AuditAccount[float64]
+	for tick := range 10 * windowTicks {
+		require.GreaterOrEqual(t, account.GetBalance(1), demand, "tick %d", tick)
+		account.ChargeMessages(demand, 0)
+		account.EndTick(1)
+	}
+}
+
 func TestDebtIsRepaidUntilItsChargeLeavesTheWindow(t *testing.T) {
 	const capacity = 2000
 	for charge, expectedTicks := range map[int64]int{capacity * 3 / 2: epochTicks/2 + 1, 100 * capacity: windowTicks + 2} {

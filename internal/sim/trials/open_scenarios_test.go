@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -65,7 +66,7 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
 	t.Parallel()
 	err := checkScenarioDroppers(t, loadShippedScenario(t, "adversaries/demo-without-sentinel"), 1000, 0) // About one run in a hundred shows it.
-	expectedfailure.Require(t, "peers-flag-dropper-late", err, "missed its outcome")
+	expectedfailure.Require(t, "peers-flag-dropper-late", err, `"random 10%" missed its outcome`)
 }
 
 func TestDemoWithoutASentinelMissesAtMostOnePercent(t *testing.T) {
@@ -99,11 +100,14 @@ func checkDeclaredGaps(t *testing.T, epochLength scenario.Seconds, seed uint64) 
 func TestDeclaredGapsAreEjectedInShortEpochs(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkDeclaredGaps(t, 80, 1))
-	var violation error
-	for seed := uint64(0); seed < maxScenarioSeeds && violation == nil; seed++ {
-		violation = checkDeclaredGaps(t, 40, seed)
+	var violations []error
+	for seed := range uint64(32) {
+		if err := checkDeclaredGaps(t, 40, seed); err != nil {
+			violations = append(violations, err)
+		}
 	}
-	expectedfailure.Require(t, "short-epochs-hide-partial-downtime", violation, "not ejected within three epochs.*FOLLOW_UP_JURY")
+	require.LessOrEqual(t, len(violations), 13)
+	expectedfailure.Require(t, "short-epochs-hide-partial-downtime", errors.Join(violations...), "not ejected within three epochs.*FOLLOW_UP_JURY")
 }
 
 func TestPilotWithoutASentinelKeepsAuditTrafficUnderItsLimit(t *testing.T) {
