@@ -1,5 +1,7 @@
 # One bucket for every audit budget
 
+Rules 4 replace it with [one pool](audit-pool.md).
+
 ## Problem
 
 Runs used 0.6% to 0.73% of deliveries while droppers escaped for lack of samples, and yet the pilot reached 3.6% when its
