@@ -22,7 +22,9 @@ and that replaces the cap for each relay and the extrapolation of slopes.
 
 Its costs:
 
-- A spender above the refill sees a nearly full bucket until the window is used up, and then gets only what expires.
+- A spender above the refill sees a nearly full bucket until the window is used up, and then gets only what expires. On real processes, on a machine with a load of 350 on 32 cores,
+  a sentinel spent three epochs' share within about two, had a tenth of its rate for the next, and missed three of six droppers. That was `load-change-small` at six times its speed; in virtual time it misses 0 of 25.
+  A balance of at most half of the window's would slow such a sentinel sooner, and was not tried.
 - What was spent in the epoch after a deep fall stays in the window for an epoch longer than the deliveries that paid for it.
 - A load that comes as one spike can be counted twice by the bucket, because a report covers a whole epoch.
 

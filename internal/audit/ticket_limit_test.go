@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // The relay closes the first link after its acknowledgement. The head in each later one is beyond the sample's tickets.
@@ -39,4 +42,13 @@ func TestRelayMayPauseButNotCloseALinkWithoutATicket(t *testing.T) {
 		}
 		require.Equal(t, closesEveryLink, sample.hasLoss())
 	}
+}
+
+func TestTicketPriceCoversItsBatchLimit(t *testing.T) {
+	limits, _ := ticket.ListBatchLimits(0)
+	var violation error
+	if price := GetTicketPrice(1, limits[0]); price < float64(limits[0]) {
+		violation = fmt.Errorf("a ticket for %d batches costs %.0f messages", limits[0], price)
+	}
+	expectedfailure.Require(t, "audit-tickets-exceed-their-price", violation, "a ticket for 48 batches costs")
 }

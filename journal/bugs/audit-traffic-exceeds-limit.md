@@ -8,6 +8,7 @@ Known issue (Droppers): Audit traffic exceeds 1% after a deep fall in load durin
 
 **Symptom.** The load of 100 relays falls to 3% after 240 s of traffic, just after five of them start to drop. Audit messages are then 1.7% to 1.9% of the deliveries that P4 counts.
 After a whole epoch of traffic the same fall gives 0.76% to 0.83%. A run of six relays with 12,000 deliveries an epoch exceeds 1% whenever it draws a jury.
+The experiment `serves-nobody-10`, with 240,000 deliveries an epoch, reached 1.01% in one of 100 runs.
 
 **Cause.** [The pool](../audit-pool.md) makes two exceptions to paying in advance, both for P3.
 
