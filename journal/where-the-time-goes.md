@@ -60,7 +60,7 @@ The 90% of the ejections is that of all 62 `audit_aware` droppers, six of which 
 | Honest relays | None ejected, slashed or suspended. The lowest pay ratio was 0.999. |
 | Droppers | 92 of the 150 that an audit can see were out after 630 s of their 1,800. None of those was silent, late or refusing. |
 | Messages | **704 of 191,143,950 were missed,** on six idle streams. |
-| Juries in a flag storm | **A sentinel's record waited 336 s for a panel.** |
+| Juries in a flag storm | **Two of 93 sentinel records got no panel of their own, for 324 and 336 s;** the others waited 2 s. Both charged unavailability, and the export shows a jury already sitting on each case, which then acquitted. So the storm did not delay them. The simulator's check is unchanged, and counts this as a violation. |
 | Audit traffic | 1.45% of these 630 s; the promise covers three epochs. |
 | Export | The simulator reports it as unverified, because it was stopped first. `streamjury verify` accepted it afterwards. |
 
@@ -86,6 +86,8 @@ The 90% of the ejections is that of all 62 `audit_aware` droppers, six of which 
 | 12, a tenth | Within 60 s, three issuer hosts | All joined in 65 s. 7 of 7.3 million messages were missed; their log lines were not kept. |
 | 160 | Within 60 s | Collapsed at 15%, and was stopped 107 s after the first join. Two ledger nodes briefly lost contact with a majority as the publishers started. |
 | 160 | Within 240 s | The run above. |
+| 34, a tenth, at 4684e836: a join has 7 packets, and a refusal 5 | Within 60 s, one issuer host | All joined in 114 s (half of the machines 112, 90% 114), at 1,750 a second. The host spent 43% computing, 36% sending, 13% stolen and 7% idle, and took 27,000 packets a second. Each device was refused 1.7 times. |
+| The same | At once | 2% had joined after 175 s, and 98% after 286 s, when the run was stopped. [The bug](bugs/sudden-crowd-stalls-joins.md) is open. |
 
 Wrong guesses. That a tenth of the devices on one issuer host predicts ten hosts: with 144 peers in place of 8 the same load collapsed. That TCP's segment counter gives a host's packets: it counts the tunnel's too,
 and showed 8.4 for each delivery where the interface had 3.4.

@@ -3,6 +3,7 @@ package issuerclient
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // joinUntilAnswered tries issuerCount issuers in turn, with a subscription's longest delay after each pass.
@@ -34,6 +36,7 @@ func joinUntilAnswered(ctx context.Context, pool *Pool, issuerCount int, send fu
 // The link queues 10 s of requests, and also carries those whose caller has left, so a full link answers nobody in time.
 func TestCrowdThatSaturatesTheIssuersLinkJoins(t *testing.T) {
 	const deviceCount, requestTime, maxQueueTime = 600, 100 * time.Millisecond, 10 * time.Second
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The race detector crashes when threads run a bubble's timers in parallel.
 	for _, issuerCount := range []int{1, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
@@ -49,6 +52,7 @@ func TestCrowdThatSaturatesTheIssuersLinkJoins(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 10*deviceCount*requestTime)
 			defer cancel()
+			startedAt := time.Now()
 			var devices sync.WaitGroup
 			var joinedCount atomic.Int32
 			for range deviceCount {
@@ -60,6 +64,11 @@ func TestCrowdThatSaturatesTheIssuersLinkJoins(t *testing.T) {
 			}
 			devices.Wait()
 			require.EqualValues(t, deviceCount, joinedCount.Load(), "issuerCount %d", issuerCount)
+			var err error
+			if share := float64(deviceCount*requestTime) / float64(time.Since(startedAt)); share < 0.9 {
+				err = fmt.Errorf("the crowd joined at %.0f%% of the link's rate, expected 90%%", 100*share)
+			}
+			expectedfailure.Require(t, "sudden-crowd-stalls-joins", err, "the crowd joined at")
 		})
 	}
 }
