@@ -28,9 +28,21 @@ After the [counting juries](counting-jury.md), we traced each dropper's stages a
 | The follow-up is drawn `T/10` early, and a short window gets a further jury | Late and quiet droppers in time | 61 of 68 | 90 of 90 |
 | A case with only records draws no sampling jury | The panels' messages for a periodic stall | 13,000 | 700 |
 | A peer's check of an outage waits out a restart, and takes 17 brief samples slowly | Path faults at 12% in time, no sentinel | 32 of 60 | 116 of 120 |
+| After reports of an outage, aged samples are brief and age as backup links | `old_subscriptions` by silence, with its outcome | 3 of 12 | 10 of 12 |
+| 1,300 samples an epoch of declared loss, from 800 (kept only for a full budget) | `declared_gaps` in time, `T` = 40 s | 15 of 24 | 24 of 24 |
+| Flags with over 15% of stake obtain the least jury at once | Total loss in time, 10 relays, no sentinel | 186 of 200 | 297 of 300 |
 
 An independent review of the rule found that the old window ended 10 s too late, and more with epochs under 40 s, which dated outages would have exposed. It also found that a greedy search of the schedules errs toward ejection.
 The search is now exhaustive, and tested against a grid.
+
+## Why 5% of the pool at once stays out of reach
+
+Computed. Colluders force each seat to be significant by itself: five misses at the least, in each of two juries. For 18 honest seats at 12% loss that is 1,500 samples, or 5,300 messages.
+An announced restart and the samples in flight bring the cheapest kinds to about 8,000 (measured), and lateness to over 16,000. With the sentinel's part the mix costs about 11,500, so 30 droppers need 345,000 of the
+417,000 messages that three epochs earn. Reports, receipts and the search of honest relays take about 100,000. Such small juries also miss a third of the late and quiet droppers at exactly 10%, so the court
+sizes juries for few droppers, and the first cases of a wave get more than their share. Seven sizings gave 27% to 40% in time.
+
+Two cheaper proofs were not built, because a dropper evades each by drawing its victims again: holding failed subscriptions open, and sampling only the streams or the transport that failed.
 
 ## Wrong guesses
 
@@ -38,5 +50,6 @@ The search is now exhaustive, and tested against a grid.
 - **That instalments alone would admit more juries.** Follow-ups were then ended for lack of budget, which wastes both juries: 43 of 120. The window of P4 must hold a follow-up for each case, and colluders' claims need a bound by time.
 - **That half the rapid rate would cost little.** It saves 4,000 messages and adds 20 s to the median, and up to 80 s to the tail.
 - **That clean samples were counted.** Those that ended while a silent one was still open were discarded, so partial silence looked total and got the least jury.
+- **That a juror with several seats is as quick as one.** Its stricter threshold kept two misses and lowered their mean, so it took most of an epoch to count a total loss.
 - Sizing juries by the pool's level, in place of the number of cases, gave 106 of 120 against 116.
 - A larger first stage for reports of skips (32 messages, from 20) gave 111 of 144 against 106, which is noise.

@@ -36,3 +36,18 @@ func TestBackupSampleHasAHeadToProve(t *testing.T) {
 	}
 	expectedfailure.Require(t, "backup-samples-are-recognizable", violation, "opens its backup link before it has a frame")
 }
+
+func TestSamplesUseEveryStartMode(t *testing.T) {
+	violation := errors.New("no sample opens with StartLatest")
+	model := newAuditModel(newPositions(20, modelRelay{}), 1)
+	current := &sampler{suspect: &suspect{policy: &sentinelPolicy, streams: model.getTarget().GetStreams()}}
+	current.planStreams(testEpochLength)
+	for range 1000 {
+		order := current.drawOrder(testEpochLength, model.random)
+		sample := &Sample{Stream: order.Stream, sampler: current, window: order.window, meter: sampleMeter{funds: newBudget(100)}, timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: time.Second}}
+		if sample.Tick(scriptStart)[0].Mode.Start == subscribercore.StartLatest {
+			violation = nil
+		}
+	}
+	expectedfailure.Require(t, "samples-use-one-start-mode", violation, "no sample opens")
+}

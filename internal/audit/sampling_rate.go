@@ -19,8 +19,8 @@ const (
 	budgetedSampleMessages = firstStageMessages / 2
 
 	// These are a sentinel's samples per epoch of a relay with only downtime. Path faults need an accusation, and then only an
-	// estimate for the claims. Declared loss needs a proof. In a total loss every sample fails.
-	accusingSampleCount, estimatingSampleCount, provingSampleCount, totalLossSampleCount = 300.0, 120.0, 800.0, 40.0
+	// estimate for the claims. Declared loss needs a proof, which a full budget makes twice as fast. In a total loss every sample fails.
+	accusingSampleCount, estimatingSampleCount, provingSampleCount, totalLossSampleCount = 300.0, 120.0, 700.0, 40.0
 
 	// lowFill is the part of the budget that speed may not spend.
 	lowFill = 0.2
@@ -66,7 +66,7 @@ func (s *suspect) getSentinelRate(now time.Time, index int, epochLength time.Dur
 			sampleCount = totalLossSampleCount
 		}
 	case 2*s.failedCounts[classDeclared] > s.countFailed():
-		sampleCount = provingSampleCount
+		sampleCount = provingSampleCount * (1 + s.budget.getFill())
 	}
 	maxRate, minShare := sampleCount*current.meanCost.messages, 0.0
 	if index == freshSampler && current.evidence != nil && now.Sub(s.focus.failedAt) < epochLength/2 {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
@@ -112,6 +113,13 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 		raiseScore(&s.scores[longSampler].steady, rise, level)
 	}
 	s.peakScore, s.suspectedAt = peak+rise, now
+	if s.countFailed() == 0 { // Brief samples that age as backup links find an outage of old subscriptions for a quarter of the cost.
+		var hint *apiv1.SamplingHint
+		if isOutage {
+			hint = &apiv1.SamplingHint{IsTotal: true, IsAged: true}
+		}
+		s.samplers[agedSampler].setHint(hint, epochLength)
+	}
 	if isOutage && level == maxSearchScore {
 		s.population.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
 		if s.losses[freshSampler].perEpoch > convictionLoss { // The reports have outlasted a restart.

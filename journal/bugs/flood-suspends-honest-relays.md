@@ -17,6 +17,7 @@ other fixes of the audit and the relay.
 | The same code as those, 30 relays, with the flood; without | 0.14 s; 0.07 s | 0.8%; 0.5% | 99.99% |
 | `cartel-flood`, later | 1.2 s | 1.0% | 99.99% |
 | The first row's scenario, later | 0.46 s | 0.7% | 99.99% |
+| `cartel-flood` under rules 4, at a load average of 400 | | | 99.99% |
 
 **Likely cause.** The loss follows the machine's delay, and not the flood's size. The simulator runs relays at a lower priority, and a flooded
 one needs the most CPU. A relay that is late for its subscribers and for jurors' handshakes is unavailable, whatever the reason. The

@@ -21,6 +21,7 @@ Two juries that count misses share the same time, so other partial downtime also
 **Partial fix.** A third record, between the two, lengthens the window; see [time-to-ejection](../time-to-ejection.md). Partial path faults in short epochs belong to
 [scenarios-miss-droppers](scenarios-miss-droppers.md).
 
-At `T` = 80 s none of 32 seeds then misses the relay, and at 40 s 10 still do.
+At `T` = 80 s none of 32 seeds then misses the relay, and at 40 s 10 still did. With 1,300 samples an epoch for a record, in place of 800, none of 24 did, but that takes the budget of
+other droppers. The sentinel now takes 700 to 1,400, by its budget's level, and still misses seed 5.
 
 **Test.** `TestDeclaredGapsAreEjectedInShortEpochs` in internal/sim/trials, an expected failure at 40 s.
