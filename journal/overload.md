@@ -20,8 +20,8 @@ A page needs neither 3 nor 4: its event loop is already in order, and it has few
 
 ## Results
 
-Thousands of deliveries a second, with all 23 processes on one core of an idle 32-core EPYC. The variants ran side by side on separate cores, three times, from the branch
-`streams-overload-switches`. 20,400, 102,000 and 408,000 are offered.
+Thousands of deliveries a second, with all 23 processes on one core of an idle 32-core EPYC. The variants ran side by side on separate cores, three times, with the switches
+in `journal/overload-switches.patch` of commit 500cefc4. 20,400, 102,000 and 408,000 are offered.
 
 | Variant | 10 times | 50 times | 200 times |
 |---|---|---|---|

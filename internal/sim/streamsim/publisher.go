@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
@@ -40,6 +41,10 @@ type publisher struct {
 	hasFailed                  bool
 	// endedAt is zero until End.
 	endedAt time.Time
+	// exitedAt is zero while the process runs.
+	startedAt, exitedAt time.Time
+	// startsBelowLog means that the ledger's generation was above this one's clock. hasYielded excludes a takeover after End.
+	startsBelowLog, isRegistered, hasYielded bool
 }
 
 func (w *world) startPublisher(hostIndex int) *publisher {
@@ -50,8 +55,10 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 	if h.view.log == nil || h.view.isClosed {
 		return nil
 	}
-	p := &publisher{world: w, host: h, id: wire.RunID(len(w.record.keyIndexes) + 1), keyIndex: h.view.keyIndex}
-	key, lockID, clockError := publisherKeys[p.keyIndex], uint64(hostIndex+1), -w.drawDuration(time.Second)
+	p := &publisher{world: w, host: h, id: wire.RunID(len(w.record.keyIndexes) + 1), keyIndex: h.view.keyIndex, startedAt: w.now}
+	w.record.publishers = append(w.record.publishers, p)
+	key, lockID, clockError := publisherKeys[p.keyIndex], uint64(hostIndex+1), -w.drawDuration(maxClockError)
+	p.startsBelowLog = w.ledger.log.Generation >= uint64(wire.GetMinGeneration(w.now.Add(clockError)))
 	maxRunLength := 0
 	if w.Profile != Clean && w.isOneIn(4) {
 		maxRunLength = 8
@@ -75,7 +82,7 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 func (p *publisher) isRunning() bool { return p.host.publisher == p }
 
 func (p *publisher) exit() {
-	p.host.publisher = nil
+	p.host.publisher, p.exitedAt = nil, p.now
 	for _, link := range p.links {
 		if link != nil {
 			link.isClosed = true
@@ -86,7 +93,7 @@ func (p *publisher) exit() {
 func (p *publisher) endRun() {
 	if p.endedAt.IsZero() {
 		p.trace("run %d ends", p.id)
-		p.endedAt = p.now
+		p.endedAt, p.hasYielded = p.now, p.core.IsSuperseded()
 		p.applyEvent(func() { p.core.End(p.now, errEnded) })
 	}
 }
@@ -193,6 +200,7 @@ func (p *publisher) exchangeRuns() {
 	p.sendToLedger(func() {
 		if update != nil {
 			p.applyUpdate(p.keyIndex, update)
+			p.isRegistered = p.isRegistered || runlog.FindRun(p.ledger.log, uint64(p.id)) != nil
 		}
 		sentAt := p.now
 		p.sendToLedger(func() { p.returnRead(p.readLedger(p.keyIndex, sentAt)) })

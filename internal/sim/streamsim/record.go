@@ -17,6 +17,7 @@ var (
 	ErrOrder       = errors.New("delivery out of order")
 	ErrNoProgress  = errors.New("no progress after the faults")
 	ErrNeedlessGap = errors.New("gap in a clean history")
+	ErrNoSuccessor = errors.New("superseded without a successor")
 )
 
 // record has what the applications saw, and nothing of the cores' state.
@@ -24,6 +25,7 @@ type record struct {
 	// frames has everything that a publisher has written, and keyIndexes the key of each run.
 	frames       []wire.Frame
 	keyIndexes   map[uint64]int
+	publishers   []*publisher
 	confirmed    []*message
 	restoreTimes []time.Time
 	// isHealed is true once the faults have ended. The last publisher starts at healedAt, unless the stream is closed.
@@ -105,7 +107,29 @@ func (w *world) checkRecord() (result Result, err error) {
 	if !w.Profile.hasAnyLiars() && !w.ledger.isClosed && (len(confirmed) == 0 || confirmed[len(confirmed)-1].publishedAt.Before(w.record.healedAt)) {
 		return result, fmt.Errorf("seed %d: %w: the last publisher has no confirmed message", w.Seed, ErrNoProgress)
 	}
-	return result, nil
+	return result, w.checkSuccession()
+}
+
+// checkSuccession finds publishers that have stopped one another. Those that start after the faults would hide that.
+func (w *world) checkSuccession() error {
+	for _, stopped := range w.record.publishers {
+		isSuccessor := func(other *publisher) bool {
+			return !other.core.IsSuperseded() && other.startedAt.Before(w.record.healedAt) && (other.exitedAt.IsZero() || other.exitedAt.After(stopped.startedAt))
+		}
+		if stopped.hasYielded && stopped.startedAt.Before(w.record.healedAt) && !slices.ContainsFunc(w.record.publishers, isSuccessor) && !stopped.isBelowEarlierRun() {
+			return fmt.Errorf("seed %d: run %d is %w", w.Seed, stopped.id, ErrNoSuccessor)
+		}
+	}
+	return nil
+}
+
+// isBelowEarlierRun recognizes the open bug provisional-start-yields-to-earlier-run.
+func (p *publisher) isBelowEarlierRun() bool {
+	generation := wire.GetMinGeneration(p.startedAt.Add(-maxClockError))
+	return !p.isRegistered && (p.startsBelowLog || slices.ContainsFunc(p.record.frames, func(frame wire.Frame) bool {
+		run := decodeHeader(frame).GetRun()
+		return run.ID < p.id && run.Generation >= generation
+	}))
 }
 
 func (w *world) checkConsumer(c *consumer, result *Result) error {

@@ -15,13 +15,14 @@ import (
 
 const (
 	// epochLength gives heartbeats of 2 s.
-	epochLength  = 40 * time.Second
-	roundLength  = 2 * time.Second
-	maxOffline   = 8 * time.Second
-	deadline     = 5 * time.Second
-	pollInterval = 500 * time.Millisecond
-	relayCount   = 8
-	hostCount    = 3
+	epochLength   = 40 * time.Second
+	roundLength   = 2 * time.Second
+	maxOffline    = 8 * time.Second
+	deadline      = 5 * time.Second
+	pollInterval  = 500 * time.Millisecond
+	maxClockError = time.Second
+	relayCount    = 8
+	hostCount     = 3
 )
 
 var startTime = time.Unix(1_800_000_000, 0)

@@ -91,6 +91,7 @@ func (s *Stream) HandleRunLog(now time.Time, read LedgerRead) {
 func (s *Stream) findTakeover(now time.Time, own *apiv1.Run) string {
 	r, runs, last := &s.run, s.run.read.Log.GetRuns(), runlog.GetLastRun(s.run.read.Log)
 	generation := uint64(cmp.Or(r.registered, r.provisional))
+	networkTime := max(r.read.Time, protocol.NewTimestamp(s.config.GetNetworkTime())).Time() // The ledger's time is stale after an outage.
 	isLater := func(run *apiv1.Run) bool { return run != own && run.Id != 0 && run.Generation >= generation }
 	switch {
 	case generation != 0 && slices.ContainsFunc(runs, isLater):
@@ -99,7 +100,7 @@ func (s *Stream) findTakeover(now time.Time, own *apiv1.Run) string {
 		return "the sponsor has declared this publisher dead"
 	case s.config.LockID != 0 && last.GetLockId() == s.config.LockID: // An earlier run of this publisher, whose end is under way.
 	case len(runs) > 1 && runs[len(runs)-2].Id == 0: // After a restore a run registers again, so its start may be much earlier.
-	case r.registered == 0 && last.GetId() != 0 && !runlog.IsFinished(last) && s.followsOwnStart(now, r.read.Time.Time(), time.UnixMilli(last.StartedAtMs)):
+	case r.registered == 0 && last.GetId() != 0 && !runlog.IsFinished(last) && s.followsOwnStart(now, networkTime, time.UnixMilli(last.StartedAtMs)):
 		return "it started later"
 	}
 	return ""

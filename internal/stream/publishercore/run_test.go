@@ -9,6 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Package streamsim checks the runs under faults. These tests pin the documented timing.
@@ -157,6 +158,36 @@ func TestStandbyWithAnUnansweredStartOutlastsTheRunThatNumberedAboveIt(t *testin
 	w.waitUntil(running.IsSuperseded)
 	w.waitUntil(func() bool { return standby.IsSuperseded() || w.getLatest(0).RunID == standby.config.RunID })
 	require.NoError(t, standby.tryPublish("b"))
+}
+
+func TestRestartDuringAnOutageDoesNotYieldToItsCrashedPredecessor(t *testing.T) {
+	w := newWorld(t)
+	w.startPublisher().publishConfirmed("a")
+	w.publishers = nil
+	lastSealTime := protocol.NewTimestamp(w.now)
+	w.advanceTime(time.Second)
+	restarted := w.addPublisher(func(config *Config, _ *Route) { config.RunID = 2 }, 0, 1, 2, 3, 4)
+	restarted.isCutOffFromLedger = true
+	restarted.publishAll("b")
+	w.advanceTime(2 * startMargin)
+	restarted.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: lastSealTime, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
+	restarted.isCutOffFromLedger = false
+	restarted.publishConfirmed("c")
+}
+
+func TestProvisionalStartDoesNotYieldToAnEndedRunThatNumberedAhead(t *testing.T) {
+	w := newWorld(t)
+	w.log.Generation = uint64(wire.GetMinGeneration(w.now.Add(20 * time.Second)))
+	ended := w.addPublisher(nil, 0, 1, 2)
+	ended.publishConfirmed("a")
+	ended.End(w.now, errClosed)
+	w.waitUntil(ended.IsEndStored)
+	next := w.addPublisher(nil, 3)
+	next.isCutOffFromLedger = true
+	next.publishAll("b")
+	next.connectRelays(0)
+	w.advanceTime(time.Second)
+	expectedfailure.Require(t, "provisional-start-yields-to-earlier-run", next.tryPublish("c"), "superseded")
 }
 
 func TestEndIsUncertainWhileARegistrationAboveARestoreIsUnanswered(t *testing.T) {
