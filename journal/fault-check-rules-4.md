@@ -96,13 +96,14 @@ The other runs used scripts outside the repository, which drive only the command
 | A publisher that blames a restore | Its run must have started in an outage, and a restore must have followed | |
 | Scenarios | `third_upgrade` starts from befb9ec, and its relays get no excuse for missing sightings | |
 
-Runs of the restored checks, by the model that wrote them, at a load of 40 to 180. The last two rows left out the ten epochs of single faults and the probe of watches:
+Runs of the restored checks, by the model that wrote them, at a load of 40 to 180 unless stated. The second and third rows left out the ten epochs of single faults and the probe of watches:
 
 | Code | Seeds | Faults | Deliveries | Result |
 |---|---|---|---|---|
 | The first restored checks | 5004, `third_upgrade` | not counted | not counted | No violation. 7 of 9 clean restarts were judged |
 | a12cbff4 | 6005 `plain`, 6006 `growth` | 364 | 832,372 | [A clock step paid a stopped relay](bugs/fixed/clock-step-pays-a-stopped-relay.md); [a suspension outlasted its absence](bugs/fixed/suspension-outlasts-absence.md) |
 | b3efb5e2 | Those, and 6004 `third_upgrade` | 590 | 1,286,805 | No check failed. The harness reported two publishers' exits for a restore, which it excused only before a restart. One log showed [expired reports](bugs/fixed/slow-clock-expires-reports.md) |
+| 5391ac64 | 7002 to 7004, one upgrade from each release, at a load of up to 380 | 458 | 1,254,799 | One false report of `withholding`: a late round had joined two epochs, and the claim took the earlier one's pay. The check now counts that |
 
 All 14 planted bugs are caught. "Acknowledgement before replication" had become invisible, because the response gate withholds the answer and a minority seals no round; its patch now removes the gate too.
 

@@ -111,17 +111,25 @@ func checkWithholding(h *History, report reportFunc) {
 			continue
 		}
 		var unpaid time.Duration
-		for _, settlement := range h.ListSettlements() {
-			index := slices.IndexFunc(settlement.GetPayments(), func(payment *apiv1.Payment) bool { return payment.GetRelayId() == outage.RelayID })
-			if epoch := h.getEpochInterval(settlement); index < 0 || epoch.End <= outage.Start || outage.End <= epoch.Start {
+		isAffected := func(settlement *apiv1.Settlement) bool {
+			return h.getEpochInterval(settlement).getOverlap(outage.Interval) > 0
+		}
+		for _, group := range h.groupSettlements() {
+			if !slices.ContainsFunc(group, isAffected) {
 				continue
 			}
-			payment := settlement.GetPayments()[index]
-			absence := time.Duration(payment.GetUnpaidMs()) * time.Millisecond
-			unpaid += absence
-			for _, deduction := range h.listDeductions() {
-				if deduction.GetRelayId() == outage.RelayID && deduction.GetEpoch() == settlement.GetEpoch() {
-					unpaid += (h.Epoch - absence) * time.Duration(deduction.GetAmount()) / time.Duration(max(1, payment.GetAmount()))
+			for _, settlement := range group {
+				payment := findPayment(settlement, outage.RelayID)
+				absence := time.Duration(payment.GetUnpaidMs()) * time.Millisecond
+				if isAffected(settlement) {
+					unpaid += absence
+				}
+				for _, deduction := range h.listDeductions() {
+					// A claim on joined epochs takes the oldest one's pay first.
+					isCaused := isAffected(settlement) || h.convertLedgerTime(deduction.GetTimeMs()) > outage.Start
+					if deduction.GetRelayId() == outage.RelayID && deduction.GetEpoch() == settlement.GetEpoch() && isCaused {
+						unpaid += (h.Epoch - absence) * time.Duration(deduction.GetAmount()) / time.Duration(max(1, payment.GetAmount()))
+					}
 				}
 			}
 		}

@@ -314,6 +314,15 @@ var version2Changes = []struct {
 		},
 		func(h *History) { h.listDeductions()[0].Amount-- },
 	},
+	{
+		"withholding", "only a deduction before the outage takes a joined epoch's pay",
+		func(h *History) {
+			interruptLedger(h, 7_000)
+			h.RelayOutages[0], h.ListSettlements()[1].Payments[0].UnpaidMs = RelayOutage{Interval: newInterval(11, 20), RelayID: 1, IsOnlyFault: true}, 0
+			addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 2, TimeMs: 25_000})
+		},
+		func(h *History) { h.listDeductions()[0].TimeMs = 11_000 },
+	},
 	{"deductions", "no event", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"burned", "deducted pay is not burned", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"unpaid_time", "verdict takes unpaid time again", nil, func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, DownMs: 1}) }},
