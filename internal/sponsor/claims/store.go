@@ -157,6 +157,22 @@ func (s *Store) CheckLoaded() error {
 	return nil
 }
 
+// AcceptReceipt takes a verified receipt of subscriber, and the current route of its stream. It returns once the receipt is stored.
+func (s *Store) AcceptReceipt(counter *audience.Counter, receipt *apiv1.WithholdingReceipt, subscriber identity.PublicKey, current *apiv1.StreamRoute, launchTime, now protocol.Timestamp) error {
+	schedule, epoch := s.getSchedule(launchTime), protocol.Epoch(receipt.GetEpoch())
+	if epoch > schedule.GetEpoch(now) || epoch < GetFirstOpenEpoch(schedule, now) {
+		return fmt.Errorf("epoch %d is not open to receipts in epoch %d", epoch, schedule.GetEpoch(now))
+	}
+	if err := s.CheckLoaded(); err != nil {
+		return err
+	}
+	sender, err := counter.ClaimTime(receipt, subscriber, schedule, now)
+	if err != nil {
+		return err
+	}
+	return s.AddReceipt(receipt, sender, current)
+}
+
 // AddReceipt takes a verified receipt, and the current route of its stream. It returns once the receipt is stored.
 func (s *Store) AddReceipt(receipt *apiv1.WithholdingReceipt, sender audience.Sender, current *apiv1.StreamRoute) error {
 	id := getReceiptID(receipt)

@@ -3,7 +3,6 @@ package issuer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,7 +40,7 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 	}
 	return callCounter(ctx, i, request, &request.HopCount, apiv1connect.IssuerServiceClient.SubmitReceipt, func() (*apiv1.SubmitReceiptResponse, error) {
 		i.unchargedReceipts.Add(1 + uint64(request.GetHopCount()))
-		err := i.storeReceipt(receipt, subscriber, route)
+		err := i.claims.AcceptReceipt(i.counter, receipt, subscriber, route, protocol.Timestamp(i.getRoutes().Status.GetLaunchTimeMs()), i.getTime())
 		if errors.Is(err, audience.ErrUnknownSubscriber) || errors.Is(err, claims.ErrLoading) { // The subscriber renews its ticket and retries.
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		} else if err != nil {
@@ -49,22 +48,6 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 		}
 		return new(apiv1.SubmitReceiptResponse), nil
 	})
-}
-
-func (i *Issuer) storeReceipt(receipt *apiv1.WithholdingReceipt, subscriber identity.PublicKey, route *apiv1.StreamRoute) error {
-	schedule := protocol.EpochSchedule{LaunchTime: protocol.Timestamp(i.getRoutes().Status.GetLaunchTimeMs()), Length: i.epochLength}
-	epoch, now := protocol.Epoch(receipt.GetEpoch()), i.getTime()
-	if epoch > schedule.GetEpoch(now) || epoch < claims.GetFirstOpenEpoch(schedule, now) {
-		return fmt.Errorf("epoch %d is not open to receipts in epoch %d", epoch, schedule.GetEpoch(now))
-	}
-	if err := i.claims.CheckLoaded(); err != nil {
-		return err
-	}
-	sender, err := i.counter.ClaimTime(receipt, subscriber, schedule, now)
-	if err != nil {
-		return err
-	}
-	return i.claims.AddReceipt(receipt, sender, route)
 }
 
 // submitClaims submits the queued batches after each tick, until ticks is closed.

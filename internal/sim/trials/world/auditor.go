@@ -14,21 +14,18 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
-const (
-	sponsorID = 1
-	// controlCount is the number of other relays in the route of an audit ticket.
-	controlCount = 3
-)
+const sponsorID = 1
 
 // auditor executes the actions of one audit core, as package auditnode does on a real network.
 type auditor struct {
 	core audit.Core
 	// host is nil for a sentinel.
-	host      *relay
-	spender   Spender
-	timer     wakeTimer
-	tick      func()
-	isStopped bool
+	host         *relay
+	spender      Spender
+	timer        wakeTimer
+	tick         func()
+	isStopped    bool
+	lastKeyIndex int
 	// handleBody replaces the ledger for a juror of Config.MeasuresJurorError.
 	handleBody func(*apiv1.TransactionBody)
 }
@@ -168,10 +165,10 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 		answer(1, audit.TargetFetched{Relay: member.id, Target: member.target})
 	case audit.FetchTickets:
 		if caller.spender == SpenderSentinel {
-			answer(0, w.issueTickets(action))
+			answer(0, w.issueTickets(caller, action))
 		} else {
 			w.countAudit(caller.spender, 2, handshakeSize+float64(len(action.Orders))*ticketSize)
-			answer(handshakeRoundTrips+1, w.issueTickets(action))
+			answer(handshakeRoundTrips+1, w.issueTickets(caller, action))
 		}
 	case audit.RunSample:
 		w.startSample(caller, action.Sample)
@@ -225,21 +222,4 @@ func (w *world) attemptHandshake(caller *auditor, member *relay) bool {
 func (w *world) submitAuditTransaction(signer identity.PublicKey, spender Spender, body *apiv1.TransactionBody) {
 	w.countAudit(spender, 2, transactionOverhead+float64(body.SizeVT()))
 	w.submitTransaction(signer, body)
-}
-
-func (w *world) issueTickets(request audit.FetchTickets) audit.TicketsFetched {
-	target, fetched := w.relaysByID[request.Relay], audit.TicketsFetched{Request: request, Tickets: make([]audit.Ticket, len(request.Orders))}
-	for index, order := range request.Orders {
-		ordered, issued := &w.streams[order.Stream.StreamId-1], &fetched.Tickets[index]
-		if ordered.findPosition(target) == nil {
-			continue
-		}
-		issued.Credential, issued.Controls = ordered, make([]protocol.RelayID, 0, controlCount)
-		for offset, first := 0, w.random.IntN(len(ordered.positions)); offset < len(ordered.positions) && len(issued.Controls) < controlCount; offset++ {
-			if control := ordered.positions[(first+offset)%len(ordered.positions)].relay; control != nil && control != target {
-				issued.Controls = append(issued.Controls, control.id)
-			}
-		}
-	}
-	return fetched
 }

@@ -34,11 +34,10 @@ func (w *world) startFalseReports() {
 			targetPositions = append(targetPositions, member.positions...)
 		}
 	}
-	startReports := func(framed *position, interval time.Duration, isLiar, isBilled bool) {
-		sender := reporter{w.random.Uint64(), isBilled}
+	startReports := func(framed *position, sender *holder, interval time.Duration, isLiar bool) {
 		var report func()
 		report = func() {
-			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.hasReportRight(framed, sender) {
+			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.renewIfDue(framed, sender).mayReport {
 				w.sendReport(framed, sender, subscribercore.Service{}, isLiar)
 				w.scheduleAfter(interval, report)
 			} else {
@@ -53,18 +52,16 @@ func (w *world) startFalseReports() {
 		if w.scenario.Cartel.SubscriberPlacement == scenario.PlacementChase && len(targetPositions) > 0 {
 			framed = targetPositions[index%len(targetPositions)]
 		}
+		sender := new(w.joinPosition(framed, liar.IsBilled))
 		if liar.IsBilled {
-			framed.billedLiarCount++
-			framed.stream.billedCount++
-		} else {
-			framed.freeExtraCount++
+			framed.billedLiars = append(framed.billedLiars, sender)
 		}
-		startReports(framed, adversary.GetFalseReportInterval(w.epochLength), true, liar.IsBilled)
+		startReports(framed, sender, adversary.GetFalseReportInterval(w.epochLength), true)
 	}
 	for index := range w.streams {
 		for range int(float64(w.streams[index].SubscriberCount)*w.scenario.Subscribers.BadLinkFraction + w.random.Float64()) {
-			isBilled := w.random.Float64() < w.scenario.Subscribers.BilledFraction
-			startReports(w.drawPosition(&w.streams[index]), subscribercore.ReportIntervalEpochs*w.epochLength, false, isBilled)
+			held, sender := w.drawHolder(&w.streams[index])
+			startReports(held, sender, subscribercore.ReportIntervalEpochs*w.epochLength, false)
 		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
-	"github.com/streamjury/streamjury/internal/sponsor/weighting"
 )
 
 type stream struct {
@@ -29,9 +28,9 @@ type stream struct {
 	messageSize        float64
 
 	*workload.Stream
-	id          protocol.StreamID
-	positions   []position
-	billedCount float64
+	id        protocol.StreamID
+	positions []position
+	scope     protocol.StreamScope
 	// reportedRate is the publisher's last report, in messages per epoch.
 	reportedRate uint64
 	// countsByTick holds messageCount at the report ticks of the last epoch.
@@ -44,16 +43,16 @@ type stream struct {
 type position struct {
 	stream *stream
 	// relay is nil while the position is vacant.
-	relay           *relay
-	subscriberCount int
+	relay *relay
+	// holders has the regular subscribers.
+	holders []holder
 	// subscribers is nil unless the relay is simulated.
 	subscribers []subscriber
-	// billedLiarCount and freeExtraCount are the tickets of liars and phantoms. reportedCount is what the issuer reports.
-	billedLiarCount, freeExtraCount, reportedCount int
-	weights                                        weighting.Position
+	billedLiars []*holder
+	// reportedCount is what the issuer has reported.
+	reportedCount int
 }
 
-// createStreams gives each subscription a random primary, as the issuer's keyed hash does.
 func (w *world) createStreams() {
 	w.streams = make([]stream, len(w.traffic.streams))
 	var orders []*apiv1.StreamOrder
@@ -62,7 +61,7 @@ func (w *world) createStreams() {
 		*created = stream{
 			Stream: planned, id: protocol.StreamID(index + 1), positions: make([]position, planned.RelayCount), rateRatioEnd: -workload.Never,
 			subscriberCount: float64(planned.SubscriberCount), messageSize: getMeanSize(planned.Tier),
-			billedCount: float64(planned.SubscriberCount) * w.scenario.Subscribers.BilledFraction,
+			scope: protocol.NewStreamScope(w.ledger.GetNetworkID(), sponsorID, protocol.StreamID(index+1), planned.GetName()),
 			latest: wire.Header{
 				Type: wire.TypeHeartbeat, RunID: 1, BatchNumber: 1, PublishedAtMicros: w.getTime().UnixMicro(),
 				FirstSequence: wire.Generation(launchTime / 1000).GetFirstSequence(),
@@ -70,9 +69,6 @@ func (w *world) createStreams() {
 		}
 		for slot := range created.positions {
 			created.positions[slot].stream = created
-		}
-		for range planned.SubscriberCount {
-			w.drawPosition(created).subscriberCount++
 		}
 		settings := &apiv1.StreamSettings{
 			Name: planned.GetName(), PublisherKey: w.getPublisherKey(w.getSite(index + 1)).Bytes(), RelayCount: uint32(planned.RelayCount),
@@ -86,40 +82,6 @@ func (w *world) createStreams() {
 	}
 	for batch := range slices.Chunk(orders, state.MaxBatchSize) {
 		w.applyRequired(w.sponsorKey, transaction.NewBody(&apiv1.CreateStreams{Streams: batch}))
-	}
-}
-
-// reportAudiences weighs the tickets as the issuer does, with those of liars and phantoms.
-func (w *world) reportAudiences() {
-	streams, random := make([]*weighting.Stream, len(w.streams)), w.seed.DeriveNamed("billing").NewRandom()
-	for index := range w.streams {
-		counted := weighting.NewStream(len(w.streams[index].positions))
-		for slot, held := range w.streams[index].positions {
-			placement := weighting.Placement{DrawnPosition: slot, PrimaryPosition: slot}
-			counted.AddSubscriptions(placement, held.freeExtraCount)
-			placement.IsBilled = true
-			counted.AddSubscriptions(placement, held.billedLiarCount)
-			for range held.subscriberCount {
-				placement.IsBilled = random.Float64() < w.scenario.Subscribers.BilledFraction
-				counted.AddSubscriptions(placement, 1)
-			}
-		}
-		streams[index] = &counted
-	}
-	limit := weighting.NewFreeLimit(streams)
-	var audiences []*apiv1.Audience
-	for index, counted := range streams {
-		counted.UpdateWeights(limit)
-		audience := &apiv1.Audience{StreamId: uint32(w.streams[index].id), WebsocketPercent: uint32(100 * w.scenario.Subscribers.WebSocketFraction)}
-		for slot, weights := range counted.Positions {
-			held := &w.streams[index].positions[slot]
-			held.weights, held.reportedCount = weights, weights.GetWeightedCount()
-			audience.SubscriberCounts = append(audience.SubscriberCounts, uint32(held.reportedCount))
-		}
-		audiences = append(audiences, audience)
-	}
-	for batch := range slices.Chunk(audiences, state.MaxBatchSize) {
-		w.applyRequired(w.sponsorKey, transaction.NewBody(&apiv1.ReportAudiences{Audiences: batch}))
 	}
 }
 
@@ -179,8 +141,9 @@ func (w *world) reportRates(site int, due []*stream) {
 func (w *world) followRoutes(streamIDs []protocol.StreamID) {
 	for _, streamID := range streamIDs {
 		changed := &w.streams[streamID-1]
-		for slot, relayID := range w.ledger.GetStream(streamID).RelayIds {
-			moved, next := &changed.positions[slot], w.relaysByID[relayID]
+		w.issuer.routes[streamID] = w.ledger.GetStreamRoute(streamID)
+		for slot, endpoint := range w.issuer.routes[streamID].Relays {
+			moved, next := &changed.positions[slot], w.relaysByID[endpoint.RelayId]
 			if moved.relay == next {
 				continue
 			}
@@ -218,6 +181,15 @@ func (w *world) drawPosition(drawn *stream) *position {
 	return &drawn.positions[w.random.IntN(len(drawn.positions))]
 }
 
+// drawHolder returns a random regular subscriber of the stream, which must have one.
+func (w *world) drawHolder(drawn *stream) (*position, *holder) {
+	slot, index := 0, w.random.IntN(drawn.SubscriberCount)
+	for ; index >= len(drawn.positions[slot].holders); slot++ {
+		index -= len(drawn.positions[slot].holders)
+	}
+	return &drawn.positions[slot], &drawn.positions[slot].holders[index]
+}
+
 func (w *world) drawLossGap() float64 { return w.random.ExpFloat64() / w.scenario.Relays.LossRate }
 
 // publishFrame delivers a batch, or a heartbeat if messageCount is 0. Of the deliveries of relays without a policy it
@@ -240,7 +212,7 @@ func (w *world) publishFrame(published *stream, messageCount int) {
 	if messageCount > 0 {
 		header.Type = wire.TypeBatch
 		for w.batchesUntilLoss -= published.subscriberCount; w.batchesUntilLoss < 0; w.batchesUntilLoss += w.drawLossGap() {
-			w.loseBatch(w.drawPosition(published))
+			w.loseBatch(w.drawHolder(published))
 		}
 	}
 	for _, held := range published.simulatedPositions {

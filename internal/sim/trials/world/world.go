@@ -1,9 +1,9 @@
 // Package world runs one scenario in virtual time, on one goroutine, reproducibly from a seed.
 //
 // Production code makes the decisions: the ledger state with its court, draw and settlement; the audit cores; the link
-// classifier inside each sample; and the subscribers' policy for reports and receipts. Package adversary makes the
+// classifier inside each sample; the issuer's planner, counter and claims; and the subscribers' policy for reports and receipts. Package adversary makes the
 // attackers' decisions. This package models what lies between them: replication is a fixed delay, the beacon is a seeded
-// hash, and relays, issuers and a subscriber's failover are reduced to their effect on single frames.
+// hash, and relays and a subscriber's failover are reduced to their effect on single frames.
 package world
 
 import (
@@ -17,7 +17,6 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
-	"github.com/streamjury/streamjury/internal/sponsor/withholding"
 )
 
 // Config describes one run.
@@ -61,9 +60,7 @@ type world struct {
 	// sponsorKey is also the sponsor's service key and its publisher key.
 	sponsorKey       identity.PublicKey
 	withholdingLimit float64
-	// meanRelayDeliveries is per epoch.
-	meanRelayDeliveries float64
-	receipts            *withholding.Table
+	issuer           issuer
 
 	// relays has the order of pool.Relays. relaysByID[0] is nil.
 	relays     []*relay
@@ -95,15 +92,17 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	w.result, w.withholdingLimit = newResult(int(w.scenario.Run.DurationS)), float64(w.audience.GetWithholdingLimit())
 	w.result.WarmupDeliveries = make([]float64, -w.traffic.firstSecond)
+	w.createIssuer()
 	if err := w.startLedger(); err != nil {
 		return nil, err
 	}
+	w.joinAudiences()
 	w.startRelays()
 	w.schedulePartitions()
 	w.startCartel()
-	w.reportAudiences()
+	w.startIssuer()
 	w.startAuditors()
-	w.startWithholding()
+	w.startReceipts()
 	w.batchesUntilLoss = w.drawLossGap()
 	for index, frames := range w.traffic.seconds[:len(w.result.Seconds)-w.traffic.firstSecond] {
 		second := time.Duration(w.traffic.firstSecond+index) * time.Second
