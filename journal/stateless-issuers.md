@@ -52,7 +52,13 @@ releases, isolation, forwarded and late claims, and the other issuers' counts in
 | CPU for a watchlist of 50, median of three | 19.2 ms | 5.5 ms: 0.28 | 0.2: missed |
 | Joins a second, four issuers over one | 1.0 | 2.6, in one run | 3.5: not shown |
 
-The TLS handshake is most of a single join, and two signatures for each stream, the ticket and the right to report, are most of a watchlist.
+The TLS handshake was most of a single join, and two signatures for each stream were most of a watchlist. [join-cost](join-cost.md) continues from there.
+
+## In the trials
+
+`granting.Planner`, `audience.Counter` and `claims.Store` decide every grant, report, claim and audit ticket of a trial, for all 2 million subscriptions. Two shortcuts keep a run short: a subscriber renews only
+when its rights are next needed, and a counter with over 100,000 subscriptions ticks four times an epoch, not twenty. Representing the quiet subscribers by inherited counts was
+rejected, because those have no account type, and so bypass the weights.
 
 ## Known costs
 

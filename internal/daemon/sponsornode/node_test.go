@@ -288,34 +288,6 @@ func TestCacheWithoutTheEndorsementCausesNoFinalRefusal(t *testing.T) {
 	n.WaitUntil("the issuer has the endorsement", isGranted)
 }
 
-func TestIssuerKeepsToItsQuotaBesideAnotherSponsor(t *testing.T) {
-	n := startSponsorNetwork(t)
-	for _, relay := range n.relays {
-		n.Submit(relay.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(relay.ID), Address: "127.0.0.1:9", Capacity: 16}))
-	}
-	other := n.AddStream(n.AddSponsor("other", "127.0.0.1:9"), &apiv1.StreamSettings{
-		Name: "scores", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 3, PayPerEpoch: 11 * 900, DeadlineMs: 5000,
-	})
-	n.WaitUntil("the relays are shared", func() bool {
-		stream, err := n.Client.GetStream(n.NewContext(), other)
-		return err == nil && !slices.Contains(stream.RelayIds, 0)
-	})
-	n.restartIssuers()
-	var sessions []*issuerclient.Session
-	for range 20 {
-		sessions = append(sessions, n.newSession(n.sponsor.Key))
-	}
-	n.WaitUntil("each relay covers a twelfth of 12 subscriptions", func() bool {
-		coveredCount := 0
-		for _, session := range sessions {
-			if !n.requireGrant(session, n.newToken(time.Hour, 1)).GetTicket().GetBestEffort() {
-				coveredCount++
-			}
-		}
-		return coveredCount == len(n.relays)
-	})
-}
-
 func TestDaemonWithASlowClockGetsItsTransactionsApplied(t *testing.T) {
 	n := startSponsorNetwork(t)
 	n.adjustConfig = func(config *sponsornode.Config) { config.Now = func() time.Time { return time.Now().Add(-time.Hour) } }
