@@ -9,11 +9,15 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 // maxQueuedSamples bounds, for one suspect, the openings that wait for tickets and the results that wait for a target.
 const maxQueuedSamples = 256
+
+// maxRequestDivisor bounds the tickets of one request by a seat to this fraction of its balance.
+const maxRequestDivisor = 3
 
 // getRefreshInterval returns the age at which a target or a sampling rate is renewed. Traffic is reported as often.
 func getRefreshInterval(epochLength time.Duration) time.Duration {
@@ -187,6 +191,9 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 	if due == &audited.samplers[freshSampler] || due == audited.focus.sampler {
 		// The issuer charges for tickets that expire unused, and those of a fast stream cost as much more as its samples.
 		count = max(count, int(math.Ceil(float64(audited.policy.ticketCount)/audited.getCostFactor())))
+	}
+	if audited.caseID != 0 { // The issuer charges a seat for each ticket, and its other samplers need some too.
+		count = min(count, max(1, int(audited.budget.getBalance()/maxRequestDivisor/GetTicketPrice(0, ticket.FirstBatchLimit))))
 	}
 	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
 	for index := range request.Orders {
