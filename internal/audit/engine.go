@@ -9,7 +9,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
@@ -192,12 +191,11 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 		// The issuer charges for tickets that expire unused, and those of a fast stream cost as much more as its samples.
 		count = max(count, int(math.Ceil(float64(audited.policy.ticketCount)/audited.getCostFactor())))
 	}
-	if audited.caseID != 0 { // The issuer charges a seat for each ticket, and its other samplers need some too.
-		count = min(count, max(1, int(audited.budget.getBalance()/maxRequestDivisor/GetTicketPrice(0, ticket.FirstBatchLimit))))
-	}
-	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
-	for index := range request.Orders {
-		request.Orders[index] = due.drawOrder(e.config.EpochLength, e.config.Random)
+	request, price := FetchTickets{Relay: audited.relay, Case: audited.caseID, sampler: due}, 0.0
+	// The issuer charges a seat for each ticket, and its other samplers need some too.
+	for len(request.Orders) < count && (price == 0 || audited.caseID == 0 || price < audited.budget.getBalance()/maxRequestDivisor) {
+		order := due.drawOrder(e.config.EpochLength, e.config.Random)
+		request.Orders, price = append(request.Orders, order), price+order.getPrice()
 	}
 	due.isFetching, e.actions = true, append(e.actions, request)
 	if audited.policy.ticketCount > 1 {

@@ -1,10 +1,7 @@
 package audit
 
 import (
-	"slices"
 	"time"
-
-	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
 // seatPacing makes a jury seat that has seen a relay fault spend its whole budget before it votes. The policy's rate
@@ -24,10 +21,8 @@ func (s *suspect) recordSampleCost(sample *Sample) {
 	if s.policy != &jurorPolicy {
 		return
 	}
-	batchLimits, _ := ticket.ListBatchLimits(TicketOrder{window: sample.window}.GetBatchCount())
-	ticketPrice := GetTicketPrice(sample.window.countMessages(time.Second), slices.Max(batchLimits))
 	s.costs.reservedShare += sample.meter.estimate / s.budget.capacity
-	s.costs.chargedShare += max(sample.meter.sentCount, ticketPrice) / s.budget.capacity
+	s.costs.chargedShare += max(sample.meter.sentCount, TicketOrder{window: sample.window}.getPrice()) / s.budget.capacity
 }
 
 // getPacedRate returns the rate, in budgets per duration at the estimated cost, that spends the rest of the budget by

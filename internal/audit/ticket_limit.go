@@ -2,9 +2,11 @@ package audit
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
 // batchesPerChargedBatch makes a ticket's price the least that its holder's own budget reserves for the sample: it orders
@@ -22,6 +24,11 @@ func (o TicketOrder) GetBatchCount() uint32 {
 		return 2
 	}
 	return uint32(min(2*o.window.estimateCost().frames, math.MaxUint32))
+}
+
+func (o TicketOrder) getPrice() float64 {
+	batchLimits, _ := ticket.ListBatchLimits(o.GetBatchCount())
+	return GetTicketPrice(o.window.countMessages(time.Second), slices.Max(batchLimits))
 }
 
 // EndEarly ends a sample whose last ticket is used up, or whose dial has failed on the auditor's own host. An outage that

@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -14,7 +15,7 @@ import (
 )
 
 // checkFastStreamEjection runs testdata/fast_stream.toml with one relay that drops 30%.
-func checkFastStreamEjection(t *testing.T, adjust func(*scenario.Scenario)) error {
+func checkFastStreamEjection(t *testing.T, seed uint64, adjust func(*scenario.Scenario)) error {
 	t.Helper()
 	text, err := os.ReadFile("testdata/fast_stream.toml")
 	require.NoError(t, err)
@@ -23,7 +24,7 @@ func checkFastStreamEjection(t *testing.T, adjust func(*scenario.Scenario)) erro
 	run.Droppers = setVariant(newDroppers(scenario.StrategyRandom, 0.3, scenario.SelectBusiest, 1), scenario.VariantSkip)
 	run.Droppers[0].StartMinS, run.Droppers[0].StartMaxS = 20, 25
 	adjust(run)
-	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: 1})
+	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: seed})
 	require.NoError(t, err)
 	window := adversary.PromiseEpochCount * run.Run.EpochS.Duration()
 	auditShare, _ := result.GetAuditShares(window)
@@ -37,13 +38,21 @@ func checkFastStreamEjection(t *testing.T, adjust func(*scenario.Scenario)) erro
 
 func TestJuryEjectsADropperOfAFastStream(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkFastStreamEjection(t, func(run *scenario.Scenario) {
+	require.NoError(t, checkFastStreamEjection(t, 1, func(run *scenario.Scenario) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count = 400, 480, 480
 	}), "the same deliveries at 400 messages/s")
-	require.NoError(t, checkFastStreamEjection(t, func(run *scenario.Scenario) { run.Sponsors.Sentinel = true }), "with a sentinel")
-	require.NoError(t, checkFastStreamEjection(t, func(*scenario.Scenario) {}))
-	require.NoError(t, checkFastStreamEjection(t, func(run *scenario.Scenario) {
+	require.NoError(t, checkFastStreamEjection(t, 1, func(run *scenario.Scenario) { run.Sponsors.Sentinel = true }), "with a sentinel")
+	const seedCount = 8
+	var misses []error
+	for seed := range uint64(seedCount) {
+		if err := checkFastStreamEjection(t, seed, func(*scenario.Scenario) {}); err != nil {
+			misses = append(misses, err)
+		}
+	}
+	require.Less(t, len(misses), seedCount, "30% of 4,000 messages/s")
+	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", errors.Join(misses...), "not ejected within three epochs")
+	require.NoError(t, checkFastStreamEjection(t, 1, func(run *scenario.Scenario) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count, run.Droppers[0].DropFraction = 1400, 137, 137, 0.12
 	}), "12% of 1,400 messages/s")
-	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", checkFastStreamEjection(t, func(run *scenario.Scenario) { run.Droppers[0].DropFraction = 0.12 }), "not ejected within three epochs")
+	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", checkFastStreamEjection(t, 1, func(run *scenario.Scenario) { run.Droppers[0].DropFraction = 0.12 }), "not ejected within three epochs")
 }

@@ -20,6 +20,6 @@ The [event gate](../../overload.md) orders those events, and paces such dials. W
 
 **Wrong guess.** That the publisher had stalled. It reported no error.
 
-**What remains.** Devices that together need more CPU than their machine has are still [late](../goodput-falls-under-overload.md). One of three runs with `--watchlist 50` failed so, while the host took a third of the processors' time.
+**What remains.** Devices that together need more CPU than their machine has are still late. One of three runs with `--watchlist 50` failed so, while the host took a third of the processors' time.
 
 **Tests.** `TestSearchScenarios/join_of_busy_relays_*` in internal/stream/subscribercore, whose vectors the browser replays.

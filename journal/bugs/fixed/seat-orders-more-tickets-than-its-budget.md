@@ -10,6 +10,6 @@ Status: fixed
 
 **Wrong guess.** That the price was too high for a failed dial, which costs 2 messages. At that price 4 of 27 still stayed.
 
-**Fix.** One request takes at most a third of the seat's balance. Then 0 of 27 stayed.
+**Fix.** A request ends once its tickets' prices reach a third of the seat's balance. Then 0 of 27 stayed.
 
 **Test.** `TestRelayThatForwardsNothingIsEjectedWithoutASentinel` in internal/sim/trials.
