@@ -62,7 +62,11 @@ It also skipped a stream that had closed while it was down, because the listing 
 - **A wrong guess.** The first runs added 65 to 90 ms, and the single forwarding goroutine was the suspect. The test cluster limited each process to two cores, which the signature checks filled.
 - **Reusing the outgoing message** removes what was 27% of the allocated bytes. Its gain in CPU time, 3% of the whole benchmark, lies within the noise.
 
-Next: measure on a quiet host; check signatures in batches in the subscriber, since a watchlist has many small batches at once; and pass whole batches to the forwarding goroutine.
+- **On a quiet host,** three alternating runs at 100,000 messages a second: with its own watch the gateway added 3.0; 13.0; 8.0 ms at p99 and took 257 MiB, and on the library's
+  [watchlist](watchlists.md) 1.7; 2.2; 1.6 ms and 233 MiB. The first 99,600 messages a second were the offered rate with the last wait included, and no limit.
+- **Slow GETs** took the gateway to 9.6; 10.3; 9.9 GB, at 4 MiB for each subscription. A shared buffer and a limit of subscriptions, which halves those served in that test, give 1.5; 1.4; 1.1 GB.
+- **What remains,** in a profile: signature checks 35%, socket reads 12%, the forwarding goroutine 11%, the embedded server 10%, garbage collection 8%. Of the 530 bytes that forwarding
+  allocates for a message, nine tenths are in the NATS client and server. Checking signatures in batches across streams is the next gain.
 
 ## Known costs
 
@@ -70,5 +74,5 @@ Next: measure on a quiet host; check signatures in batches in the subscriber, si
   was stored out of order, and repeats after 2 minutes were stored twice. Now each message names its predecessor in the JetStream stream, and a session skips what
   is stored, for two lookups for each stream. A chain of expected sequence numbers would not do: a late message of the previous session shifts it by one. The cost
   is that a message which JetStream always refuses stops the replay of every stream.
-- Each GET has its own subscriptions, and each may queue 4 MiB, so many slow GETs of large watchlists can use much memory for 10 s.
+- Each GET has its own subscriptions, of about 300 kB each while it is slow.
 - A stream whose first message came while the gateway was down, or a URL that is added later, starts with all that relays retain.

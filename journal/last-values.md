@@ -38,10 +38,12 @@ a stream must flow wherever publisher, relay and subscriber reach each other.
 
 - A start at the latest used the limited tickets of a new subscription. Its primary then paused in the middle of the suffix, and after 6 s evicted what the
   subscriber needed. `TestLastValuesJoinTheLiveFeedWithoutAGapOrDuplicate` failed 3 of 4 runs with a gap. Such a start now shows its unlimited ticket, as a resumed one does.
-- An empty relay was thought to learn of the stream from its peers. It does so only from a publisher, or for a subscriber. A stream with neither loses its values when the last relay restarts.
+- An empty relay was thought to learn of the stream from its peers. It did so only from a publisher, or for a subscriber, and an independent check lost 50 of 50 values of a stopped
+  stream by moving its relays one at a time. An empty relay now asks up to three peers once.
 
 ## Known costs
 
+- If all relays lose a stopped stream at once, a subscriber [cannot tell](bugs/lost-last-values-are-no-gap.md) that from a stream without values.
 - A relay can tell a start at the latest from an auditor's, as it could before.
 - If every relay that answers an issuer colludes, it can show an old frame, and get the keys of any past hour for an admitted account.
 - A join while a publisher repeats values after hours of silence may lack their keys. It gets a gap after 15 s.

@@ -28,7 +28,7 @@ The gateway's watch had a goroutine for each stream, and a channel operation for
 |---|---|
 | Derive a sequence number from the time | A generation is the time at which a run started, which may be months ago. |
 | Read the whole history, and skip by the signed time | Built first, in 667b5ee1. After 1.2 million messages it took 8.0 s to print the last one: relays keep recent batches in all free memory, not 8 MiB as was assumed. |
-| **The relay starts shortly before the time, and its first batch proves that** (chosen) | SINCE_TIME for the same. A relay that starts late proves nothing, and the subscription falls back to the whole history. |
+| **The relay starts shortly before the time, and its first batch proves that** (chosen) | 0.1 s for the same. A relay that starts late proves nothing, and the subscription falls back to the whole history. |
 
 A skipped batch also proves that the evicted ones are earlier, so relays keep one segment past the retention time.
 
@@ -41,3 +41,17 @@ messages next time, or with the second run's `--since 5m` skip some.
 That first cursor was at first 1 for every stream, and absent under `--since`. An independent check with real processes lost messages silently with both: a stream that had no
 message yet got one and was closed while the subscriber was down, and nothing, or a new stream of the name, took its place. The first cursor is now derived from the stream's ID, in
 generation 0, so a subscribed stream always has one, and another stream's gives a possible gap. A second field would not fit into an event ID or `--after`.
+
+## Times
+
+One run each, through a devnet on 32 shared cores at a load average of 50 to 170, from the start of the process or request to its last expected line.
+
+| Interface | Last value of one stream | 5,001 values of one stream, 1 MB | Last values of 2,000 streams |
+|---|---|---|---|
+| `publish --retain`, with the predecessor's values | 0.08 s | 0.13 s to publish, 0.11 s to inherit | 1.1 s, 114 MiB |
+| `subscribe --latest` | 0.07 s | 0.08 s | 1.4 s, 199 MiB |
+| The gateway's GET | 0.03 s | 0.06 s | 0.9 s |
+| Node | 0.46 s | 0.49 s | 28 s, 429 MiB; 1.8 s for 111 streams |
+
+Node spends about 16 ms of CPU time on each stream, which was not profiled. 2,000 names as arguments took 8.0 s with a lookup on the ledger for each, and 3.1 s with one. `publish` took 2.5 s for a million
+lines, and 2.4 s for 200,000 JSON lines with their results. Sixteen `kill -9` of `subscribe --cursor-file` on ten streams skipped none of 3,000 messages, and repeated 1,320.

@@ -93,7 +93,7 @@ func (p *eventPrinter) handleEvent(event *subscriber.Event) error {
 		return p.printMessage(event)
 	case subscriber.EventLive:
 		if !p.hasPrinted && !p.hasNames {
-			p.logger.Warn("no last value matches, so the first output is a new message; publish --retain keeps that of a subject", "stream", name)
+			p.logger.Warn("the relays have no last value that matches, so the first output is a new message; publish --retain keeps that of a subject", "stream", name)
 		}
 	case subscriber.EventSubscribed:
 		p.isSubscribed[name], p.hasStarted = true, true

@@ -21,6 +21,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -78,7 +79,6 @@ func TestLastValuesOutlastPublishersAndRelays(t *testing.T) {
 	expected := []string{"eq.AAPL=4", "fx.EUR=5", "eq.IBM=6"}
 	require.Equal(t, expected, n.readLastValues())
 
-	n.openPublisher() // It has no batch to resend.
 	for _, restarted := range n.relays {
 		n.restartRelays(restarted)
 		n.ledger.WaitUntil("the relay has the values from its peers", func() bool { return restarted.server.GetStatistics().HistoryBytes > 0 })
@@ -207,4 +207,17 @@ func TestIssuerGrantsTheKeysOfOldLastValuesAndNoOtherOldKey(t *testing.T) {
 	for _, other := range []payloadkey.Hour{0, lastHour - 2, lastHour + 1, lastHour + 2} {
 		require.Empty(t, listOldHours(other))
 	}
+}
+
+func TestLastValuesThatEveryRelayHasLostAreAGap(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	n.retainValues("eq.AAPL", "1")
+	n.forgetLastMessages()
+	request := n.newWatchRequest(streamName)
+	request.StartAtLatest = true
+	var violation error
+	if first := n.readEvents(n.watch(request), 1)[0]; first != streamName+" gap" {
+		violation = fmt.Errorf("the first event is %q", first)
+	}
+	expectedfailure.Require(t, "lost-last-values-are-no-gap", violation, "quotes live")
 }

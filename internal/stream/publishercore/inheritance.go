@@ -31,6 +31,8 @@ func (s *Stream) inheritValues(previous protocol.Sequence, isUncertain bool) (la
 		}
 	}
 	switch {
+	case last.RetainedAfter == 0 && last.GetHead() < previous:
+		s.addWarning("no relay has shown the stream's last message, so any retained values are lost")
 	case last.RetainedAfter == 0:
 	case isUncertain && s.countFeeds((*feed).isAttached) < s.getMajority():
 		s.addWarning("retained values are dropped, because only a minority of the relays shows where the last publisher stopped")

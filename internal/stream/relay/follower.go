@@ -84,7 +84,9 @@ func (r *route) listPeers(nodeKey identity.PublicKey) []*apiv1.RelayEndpoint {
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
 	// After a change of the route, the publisher may not know of this relay yet.
-	isUrgent := !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
+	isUrgent := f.isNeeded && !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
+	// Only the peers have a stopped stream's last values. Streams with subscribers have the first claim on the limiter.
+	mayLackValues := st.log.GetRun().ID == 0 && f.dialCount < followedPeerCount && st.server.followLimiter.Tokens() >= followRate/2
 	switch {
 	case st.hasPublisher && !st.isClosed && st.isPublisherLateLocked(now):
 		f.dialCount, *attempts = 0, followAttempts{}
@@ -92,7 +94,7 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	case st.hasPublisher || st.isClosed:
 		f.cancelAll()
 		f.dialCount, *attempts = 0, followAttempts{}
-	case !f.isNeeded || len(f.cancelByPeer)-len(f.stalledPeers) >= followedPeerCount:
+	case !f.isNeeded && !mayLackValues || len(f.cancelByPeer)-len(f.stalledPeers) >= followedPeerCount:
 	case attempts.nextAt.IsZero() && !isUrgent:
 		attempts.delay = min(max(2*attempts.delay, minFollowDelay), st.server.config.getSilenceTimeout())
 		attempts.nextAt = now.Add(attempts.delay + rand.N(attempts.delay/2+1))
