@@ -92,6 +92,19 @@ A sample is within a fifth of its floor. A conviction costs so much because spee
 The batches in flight at a close. Samples are charged 1% to 2% less than they cost on steady streams, and 6% less on `generated-3`. An estimate from the last round trip gained nothing, because
 the bursts are shorter. Reading to the end of a half-closed connection would be exact, but subscribers never close that way, and neither WebSocket nor an `audit_proxy` offers it.
 
+## Real processes
+
+A shared 32-core machine, at load averages of 70 to 460. Cells are the worst three epochs, by the plain division.
+
+| scenario | first pool | with backlogs charged, and the new search |
+|---|---|---|
+| `ledger-faults` | 0.71% | 0.73% |
+| `honest-partitions` | 1.02%, and under 1% with the funding epoch | 0.65% |
+| `reference` | | 0.93% and 0.999% |
+
+Only `ledger-faults` exited with 0. The others [missed messages](bugs/overload-misses-messages.md), and `reference` ejected none of its three droppers in time in either run. In virtual time it ejects 24 of 24,
+as before the pool. It was not run on a quiet machine.
+
 ## The judges
 
 Both now divide a window's audit messages by its deliveries, or by those of the window one epoch earlier if they are more. That is P4's funding epoch, in its strictest reading. With the plain
