@@ -38,7 +38,7 @@ Three processes with two cores each, a tenth of the full scale, and a snapshot i
 |---|---|---|
 | 1,504 missed records, 15 MB used and 5 MB free | Exits at each start | Serves after 0.4 s; the directory peaks at 16 MB |
 | Wiped, 19 MB at 1 MB/s, 300 entries a second | Never serves | Serves after 19.2 s, with one transfer |
-| Replay of a full-scale hour with the network's set-up, 52 MB, on four cores | | 6.0 s |
+| Replay of a full-scale hour with the network's set-up, 52 MB, on four cores | | 6.0 s; `BenchmarkCatchUpAtFullScale` now repeats that |
 
 ## An empty node
 

@@ -60,3 +60,15 @@ One quota type now gives each key a reserve for all three. An equal reserve for 
 arithmetic: 2,400 colluding relays with 4 MiB of requests each would hold 9.4 GiB. Keys that money can buy share a capped
 pool, and only those that the admin admits have large reserves.
 Lists had the same fault: issuers and sentinels waited for the two shared scan slots, and now have two of their own.
+
+## Woken watchers take turns
+
+In a full-scale run two nodes lost contact with a majority for under a second while the network started. One entry can wake thousands of watchers, and consensus then waits behind them in the scheduler's queue.
+Each update now passes the [overload gate](overload-gate.md). `bench-settlement --relays 3000 --epoch 600s`, idle, alternating:
+
+| Phase | Duration without; with, s | Transfers' p99 without; with, ms |
+|---|---|---|
+| Create and assign 40,000 streams | 9.9, 4.4, 5.6; 3.7, 5.1, 2.1 | 7,282, 2,861, 2,638; 2,509, 1,864, 1,923 |
+| Start 160 publishers and ten sponsor daemons | 3.1, 3.0, 2.7; 2.2, 2.8, 1.9 | 768, 932, 981; 704, 716, 802 |
+
+The remaining two seconds were not profiled. The reveal that fills about 300,000 positions in one entry is the likely cause. The loss of contact itself was not reproduced.
