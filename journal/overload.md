@@ -33,7 +33,6 @@ in `journal/overload-switches.patch` of commit 500cefc4. 20,400, 102,000 and 408
 | **And three quarters in place of a majority: chosen** | 20, 20, 19 | 95, 99, 99 | 122, 130, 201 |
 
 The runs differ more than the last three rows do, so the gains of 4 and of the decay are likely, not shown. Without 3, on a shared machine, 4 cut the repairs from 57,000 to 200 a second, in one run each.
-[docs/benchmarks.md](../docs/benchmarks.md#overload) has the final code's figures.
 
 ## Tried and not kept
 
