@@ -74,6 +74,11 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 The last two showed in 3 of 240,000 histories. After their fixes 600,000 further ones had no violation. The checker finds 15 planted bugs, but
 not a relay that omits a subscriber's cursor, which a test of `test/datapath` covers.
 
+With routes in the stream, 750,000 histories of three profiles had no silent loss, and one [needless gap](bugs/start-at-empty-relays-gives-gap.md); two more needless gaps were a
+[repair that preceded the backfill](bugs/fixed/repair-precedes-backfill.md). A new check, that a superseded publisher has a successor, then found
+[one bug that is fixed](bugs/fixed/restart-yields-to-crashed-run.md) and [two](bugs/provisional-start-yields-to-earlier-run.md) that are [open](bugs/restore-during-takeover-stops-both.md).
+With that fix, 450,000 further histories of all four profiles had no silent loss or needless gap.
+
 ## Options
 
 | Option | Why not |

@@ -190,6 +190,26 @@ func TestProvisionalStartDoesNotYieldToAnEndedRunThatNumberedAhead(t *testing.T)
 	expectedfailure.Require(t, "provisional-start-yields-to-earlier-run", next.tryPublish("c"), "superseded")
 }
 
+func TestRestoreThatLosesATakeoverLeavesOnePublisher(t *testing.T) {
+	w := newWorld(t)
+	old := w.startPublisher()
+	old.disconnectRelays(0, 1, 2, 3, 4)
+	old.isCutOffFromLedger = true
+	backup := w.log.CloneVT()
+	standby := w.startPublisher()
+	standby.publishConfirmed("a")
+	standby.isCutOffFromLedger = true
+	now, maxOfflineMs := protocol.NewTimestamp(w.now), runlog.DefaultMaxOffline.Milliseconds()
+	w.log.Generation, w.log.Runs = backup.Generation, backup.Runs
+	runlog.RecordRestore(&w.log, now, maxOfflineMs)
+	old.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: now + 1000, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
+	require.True(t, runlog.StartRun(&w.log, old.GetRunUpdate().GetStart(), now+1000, maxOfflineMs))
+	old.connectRelays(0)
+	w.waitUntil(old.IsSuperseded)
+	standby.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: now + 1000, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
+	expectedfailure.Require(t, "restore-during-takeover-stops-both", standby.tryPublish("b"), "superseded")
+}
+
 func TestEndIsUncertainWhileARegistrationAboveARestoreIsUnanswered(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
