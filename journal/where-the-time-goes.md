@@ -59,7 +59,7 @@ The 90% of the ejections is that of all 62 `audit_aware` droppers, six of which 
 |---|---|
 | Honest relays | None ejected, slashed or suspended. The lowest pay ratio was 0.999. |
 | Droppers | 92 of the 150 that an audit can see were out after 630 s of their 1,800. None of those was silent, late or refusing. |
-| Messages | **704 of 191,143,950 were missed,** on six idle streams. |
+| Messages | **704 of 191,143,950 were missed,** on six idle streams. By the export's routes, five of them had no honest relay, only colluders and droppers, where the promise is a reported gap, and each loss was in one. The sixth lost one message for one subscriber; it is inferred, not shown, that the simulator's lossy relay dropped the repair. The simulator's check does not exempt such streams, of which there were 41. |
 | Juries in a flag storm | **Two of 93 sentinel records got no panel of their own, for 324 and 336 s;** the others waited 2 s. Both charged unavailability, and the export shows a jury already sitting on each case, which then acquitted. So the storm did not delay them. The simulator's check is unchanged, and counts this as a violation. |
 | Audit traffic | 1.45% of these 630 s; the promise covers three epochs. |
 | Export | The simulator reports it as unverified, because it was stopped first. `streamjury verify` accepted it afterwards. |

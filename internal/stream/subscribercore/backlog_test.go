@@ -37,6 +37,15 @@ func TestBacklogScenarios(t *testing.T) {
 			require.Nil(t, m.relays[0].connection)
 			require.Zero(t, m.getLostCount(), "the new primary does not owe the backlog")
 		},
+		"departed_primary_completes_its_backlog_in_an_empty_route": func(t *testing.T, m *model) {
+			m.startBacklog()
+			m.advance(time.Second)
+			m.route.Relays = nil
+			m.sendRoute()
+			m.advance(time.Minute)
+			m.requireNoGap()
+			require.Zero(t, m.getLostCount())
+		},
 		"departed_primary_outlasts_a_failed_fill": func(t *testing.T, m *model) {
 			m.startBacklog()
 			m.advance(time.Second)

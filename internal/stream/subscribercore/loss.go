@@ -142,7 +142,7 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 	case relay == primary && isPending:
 		loss.pending = slices.Delete(loss.pending, index, index+1)
 		loss.policy.RecordDelivery(s.now, 1)
-	case !isFirstCopy || relay.isDeparted || header.FirstSequence <= max(s.order.evictedUntil, s.order.optional):
+	case !isFirstCopy || header.FirstSequence <= max(s.order.evictedUntil, s.order.optional):
 	case relay == primary:
 		loss.policy.RecordDelivery(s.now, 1)
 	case header.FirstSequence <= loss.omittedUntil:

@@ -69,7 +69,9 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 	if header.MessageCount > 0 && (event.Kind == LinkFrame || event.Kind == LinkRepairData) {
 		isFirstCopy = order.insertBatch(bufferedBatch{header: header, frame: event.Frame, relay: relay.id})
 		s.countBatch(event, isFirstCopy)
-		s.attributeBatch(relay, event, isFirstCopy)
+		if !relay.isDeparted { // The route may then have no primary.
+			s.attributeBatch(relay, event, isFirstCopy)
+		}
 	}
 	if s.start.isFixed {
 		s.deliverBatches()

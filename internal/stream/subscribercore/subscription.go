@@ -78,6 +78,7 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 			s.leaveStream()
 		}
 		s.setRoute(*event.Route)
+		s.tickLinks() // The link of a relay that returns to the route has had no ticks.
 	case EventLink:
 		relay, departed := findRelay(s.relays, event.Relay), findRelay(s.departed, event.Relay)
 		if !s.admitLinkEvent(cmp.Or(relay, departed), &event.Link) {

@@ -37,7 +37,8 @@ function handleEvent(core: Core, event: Event): void {
   switch (event.kind) {
     case EventKind.Route:
       if (event.route.hasNewStream) leaveStream(core);
-      return setRoute(core, event.route);
+      setRoute(core, event.route);
+      return handleEvent(core, { kind: EventKind.Tick }); // The link of a relay that returns to the route has had no ticks.
     case EventKind.Link: {
       const departed = core.departed.get(event.relay);
       const relay = core.relays.find(({ id }) => id === event.relay);
