@@ -53,3 +53,20 @@ Two cheaper proofs were not built, because a dropper evades each by drawing its 
 - **That a juror with several seats is as quick as one.** Its stricter threshold kept two misses and lowered their mean, so it took most of an epoch to count a total loss.
 - Sizing juries by the pool's level, in place of the number of cases, gave 106 of 120 against 116.
 - A larger first stage for reports of skips (32 messages, from 20) gave 111 of 144 against 106, which is noise.
+- **That 120 samples an epoch suffice for the claims.** With 40 s epochs, droppers that serve jurors then kept too much pay: 13 of 33 had their outcome. Up to 600, by the budget's level, gives 26 of 43.
+  That was the last change, and the figures in the guarantees precede it. So does the use of the real issuer in the trials.
+- **That a steady rapid rate would lower the headline.** At full scale its p99 stayed at 261 s. The slowest droppers were sampled at the full rate throughout, and three of the four are among the busiest relays. We did not find the cause.
+
+## Earlier figures
+
+Full scale, three runs with seed 20270110, before this policy and the pool.
+
+| experiment | ejected in time | p50 | p99 | audit messages |
+|---|---|---|---|---|
+| `headline` | 180 of 180 | 142 s | 259 s | 0.61% |
+| `liars` | 180 of 180 | 153 s | 304 s | 0.75% |
+| `total-loss` | 180 of 180 | 67 s | 107 s | 0.54% |
+| `no-sentinel` | 178 of 180 | 425 s | 1,817 s | 0.40% |
+| `least-busy` | 180 of 180 | 162 s | 500 s | 0.59% |
+| `nearly-idle` | 180 of 180 | 132 s | 509 s | 0.48% |
+| `tiny-bursts` | 180 of 180 | 205 s | 867 s | 0.65% |

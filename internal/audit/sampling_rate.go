@@ -19,7 +19,8 @@ const (
 	budgetedSampleMessages = firstStageMessages / 2
 
 	// These are a sentinel's samples per epoch of a relay with only downtime. Path faults need an accusation, and then only an
-	// estimate for the claims. Declared loss needs a proof, which a full budget makes twice as fast. In a total loss every sample fails.
+	// estimate for the claims. Declared loss needs a proof, and a full budget buys more of both. In a total
+	// loss every sample fails.
 	accusingSampleCount, estimatingSampleCount, provingSampleCount, totalLossSampleCount = 300.0, 120.0, 700.0, 40.0
 
 	// lowFill is the part of the budget that speed may not spend.
@@ -62,7 +63,7 @@ func (s *suspect) getSentinelRate(now time.Time, index int, epochLength time.Dur
 	case s.countFailed() < 2 || !s.showsOnlyDowntime():
 		return s.getScoreRate(now, index, epochLength)
 	case now.Before(s.provedUntil), now.Sub(s.accusedAt[classPath]) < rules.WindowEpochs*epochLength && s.showsOnlyPathFaults():
-		if sampleCount = estimatingSampleCount; s.wasMostlyDown {
+		if sampleCount = estimatingSampleCount * (1 + 4*s.budget.getFill()); s.wasMostlyDown {
 			sampleCount = totalLossSampleCount
 		}
 	case 2*s.failedCounts[classDeclared] > s.countFailed():

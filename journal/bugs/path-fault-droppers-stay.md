@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 12% of them at full scale, 42% with ten at once among 600 relays, and more in smaller networks or with more at once. With 40 s epochs, a relay that serves nobody often takes slightly over three too.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 2% of them at full scale and exactly 10% loss, over half when 5% of the pool drops at once, and most in small networks or with short epochs.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 
@@ -31,3 +31,6 @@ their outcome, against 18% before. Of 30 it is 23%, against 12%: two juries for 
 
 **Total loss with short epochs.** On real processes with 40 s epochs and a loaded machine, an unreachable relay was ejected after 2.62, 2.94, 3.09, 3.15 and 3.21 epochs, and
 once had no case within four. See the [fault check](../fault-check-rules-4.md). The expected failure covers only partial loss.
+The relay without a case may have had no subscriber, and was then never sampled; such a relay now is. Since then, four runs of four ejected it after 2.62 to 2.74 epochs.
+
+**Since [time-to-ejection](../time-to-ejection.md),** 176 of 180 are ejected in time at full scale, and 105 of 240 with 30 at once among 600 relays. That entry computes why the latter stays far from 97%.

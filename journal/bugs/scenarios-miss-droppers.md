@@ -19,6 +19,9 @@ Known issue (Droppers): Sixteen shipped scenarios and `make trials` miss some dr
 | `nearly-idle`, `no-receipts`, `no-subscribers` | 21, 22 and 24 of 24 |
 | `tiny-bursts`, `sparse`, `small-network` | 4, 4 and 16 of 24 |
 
+With the policy of [time-to-ejection](../time-to-ejection.md) the counts are about the same, and every scenario that was run still misses droppers. Fewer samples after an accusation lowered the claims against relays that
+recognize jurors: `silent-droppers-recognizing-relays` fell from 46 of 60 to 26 of 43, and `unavailable-relays-recognizing-relays` from 19 of 75 to 9 of 55. These count only droppers that lost 10% or met their outcome.
+
 **Under rules 3.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
 whose run ended before their deadline, or whose loss stayed under 10%. No run ejected an honest relay.
 
