@@ -127,8 +127,11 @@ func (t *juryTask) selectBallot(now time.Time) *apiv1.CastVote {
 	if selected := t.selectMisses(misses, isLast); selected != nil {
 		return t.awaitAnnouncement(now, selected)
 	}
-	_, restartEnd := rules.GetRestartPeriod(time.UnixMilli(t.panel.GetRestartedAtMs()), epochLength)
-	if t.pauseSamples(now, restartEnd); !isLast { // Misses before that would not count.
+	var restartEnd time.Time
+	if restartedAtMs := t.panel.GetRestartedAtMs(); restartedAtMs != 0 && t.focus.sampler != nil { // No miss before that counts, but skips do.
+		_, restartEnd = rules.GetRestartPeriod(time.UnixMilli(restartedAtMs), epochLength)
+	}
+	if t.pauseSamples(now, restartEnd); !isLast {
 		t.voteAt = t.getEndTime()
 		return nil
 	}

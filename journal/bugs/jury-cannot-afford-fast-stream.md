@@ -74,9 +74,7 @@ At 4,000 messages/s a seat still affords only about seven samples. The change al
 **With [the pool](../audit-pool.md).** A crashed sentinel no longer halves the juries' budget, so the rows with half of the deliveries no longer arise from that. The others remain: at 4,000 messages/s a sample
 costs the 280 messages of its round trip, and the whole 1% of three epochs buys each of 21 seats about 18 samples.
 
-**30% of 4,000 messages/s fails again,** in 8 of 16 seeds with the imitated issuer and 7 of 16 with the real one. The test had run only seed 1, which passed by chance. The commit that caused it was not traced.
-
 **Workaround.** Keep a sentinel running. It pays for one proof, not 21.
 
-**Tests.** `TestJuryEjectsADropperOfAFastStream` in internal/sim/trials has expected failures for 12% and 30% of 4,000 messages/s, and requires two of the
+**Tests.** `TestJuryEjectsADropperOfAFastStream` in internal/sim/trials has an expected failure for 12% of 4,000 messages/s, and requires two of the
 corrected rows. internal/audit/juror_small_budget_test.go tests the error bound of such seats.

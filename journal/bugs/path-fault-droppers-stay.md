@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 2% of them at full scale and exactly 10% loss, over half when 5% of the pool drops at once, and most in small networks or with short epochs.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 2% of them at full scale and exactly 10% loss even if juries get all their keys, over half when 5% of the pool drops at once, and most in small networks or with short epochs.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 

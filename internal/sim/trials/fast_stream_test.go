@@ -1,7 +1,6 @@
 package trials
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -42,15 +41,13 @@ func TestJuryEjectsADropperOfAFastStream(t *testing.T) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count = 400, 480, 480
 	}), "the same deliveries at 400 messages/s")
 	require.NoError(t, checkFastStreamEjection(t, 1, func(run *scenario.Scenario) { run.Sponsors.Sentinel = true }), "with a sentinel")
-	const seedCount = 8
 	var misses []error
-	for seed := range uint64(seedCount) {
+	for seed := range uint64(32) {
 		if err := checkFastStreamEjection(t, seed, func(*scenario.Scenario) {}); err != nil {
 			misses = append(misses, err)
 		}
 	}
-	require.Less(t, len(misses), seedCount, "30% of 4,000 messages/s")
-	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", errors.Join(misses...), "not ejected within three epochs")
+	require.LessOrEqual(t, len(misses), 3, "30% of 4,000 messages/s")
 	require.NoError(t, checkFastStreamEjection(t, 1, func(run *scenario.Scenario) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count, run.Droppers[0].DropFraction = 1400, 137, 137, 0.12
 	}), "12% of 1,400 messages/s")

@@ -1,12 +1,14 @@
 package granting
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestCartelCanNeitherFloodATargetNorExhaustItsAuditTickets(t *testing.T) {
@@ -40,4 +42,19 @@ func TestOnlyAPeersBudgetIsRefilled(t *testing.T) {
 	}
 	peer, seat := AuditBudget{budgetID{relay: 1}, 300, 150}, AuditBudget{budgetID{relay: 1, caseID: 1}, 120, 0}
 	require.Equal(t, []int{100, 40, 50, 0}, []int{takeAll(peer, 1000), takeAll(seat, 1000), takeAll(peer, 2000), takeAll(seat, 2000)})
+}
+
+// A jury on downtime has about 18 honest seats, each of which takes about 150 samples.
+func TestTwoJuriesGetAFreshKeyForEachSample(t *testing.T) {
+	const limit, jurorCount, sampleCount = protocol.DefaultRelayCapacity / 4, 2 * 18, 150
+	table := newAuditTicketTable()
+	var violation error
+	for juror := range byte(jurorCount) {
+		for key := range byte(sampleCount) {
+			if !table.admitTicket(1, limit, auditKey{auditorStream{identity.PublicKey{juror}, 1}, identity.PublicKey{key}}, 1000) {
+				violation = fmt.Errorf("juror %d is refused key %d", juror, key)
+			}
+		}
+	}
+	expectedfailure.Require(t, "juries-run-out-of-keys", violation, "is refused key")
 }

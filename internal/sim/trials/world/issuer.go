@@ -24,8 +24,6 @@ import (
 const (
 	// A counter with more than maxEveryTickCount subscriptions runs only every traffic.ReadTicks, or it would triple a run's time.
 	maxEveryTickCount = 100_000
-	// auditKeyCount is the number of keys that an auditor uses in turn. A real one reuses keys only when it is refused more.
-	auditKeyCount = 256
 )
 
 // issuer connects the cores of the sponsor's one issuer, as package issuer does on a real network.
@@ -223,25 +221,46 @@ func (w *world) issueTickets(caller *auditor, fetch audit.FetchTickets) audit.Ti
 			return fetched
 		}
 	}
-	request := &apiv1.IssueAuditTicketsRequest{RelayId: uint32(fetch.Relay), CaseId: uint64(fetch.Case)}
-	for _, order := range fetch.Orders {
-		caller.lastKeyIndex = (caller.lastKeyIndex + 1) % auditKeyCount
-		ordered := &apiv1.AuditTicketOrder{
-			StreamId: order.Stream.StreamId, Backup: order.IsBackup, BatchCount: order.GetBatchCount(), SubscriberKeys: [][]byte{identity.PublicKey{byte(caller.lastKeyIndex)}.Bytes()},
+	for index, order := range fetch.Orders {
+		key := auditKey{use: auditKeyUse{fetch.Relay, order.Stream.StreamId}, subscriberID: w.random.Uint64()}
+		plan := w.planAuditTicket(sender, fetch, order, key)
+		if used := caller.usedKeys[key.use]; plan.RefusedCount > 0 && len(used) > 0 {
+			key.subscriberID, caller.usedKeys[key.use] = used[len(used)-1], used[:len(used)-1]
+			plan = w.planAuditTicket(sender, fetch, order, key)
 		}
-		if request.Orders = append(request.Orders, ordered); sender.Key == w.issuer.serviceKey {
-			ordered.BatchCount = math.MaxUint32
-		}
-	}
-	plans, err := w.issuer.planner.PlanAuditTickets(sender, request, w.issuer.routes, w.getTimestamp())
-	w.recordFailure(err)
-	for index, plan := range plans {
 		if len(plan.Terms) > 0 {
-			fetched.Tickets[index].Credential = plan.Route
+			fetched.Tickets[index].Credential = key
 			for _, control := range plan.Route.Relays {
 				fetched.Tickets[index].Controls = append(fetched.Tickets[index].Controls, protocol.RelayID(control.RelayId))
 			}
 		}
 	}
 	return fetched
+}
+
+// auditKey is the credential of a sample. As in package auditnode, a relay that is refused a new key takes that of its last
+// finished sample with the same use.
+type auditKey struct {
+	use          auditKeyUse
+	subscriberID uint64
+}
+
+type auditKeyUse struct {
+	relay    protocol.RelayID
+	streamID uint32
+}
+
+func (w *world) planAuditTicket(sender granting.Auditor, fetch audit.FetchTickets, order audit.TicketOrder, key auditKey) granting.AuditPlan {
+	var subscriberKey identity.PublicKey
+	binary.BigEndian.PutUint64(subscriberKey[:], key.subscriberID)
+	ordered := &apiv1.AuditTicketOrder{StreamId: order.Stream.StreamId, Backup: order.IsBackup, BatchCount: order.GetBatchCount(), SubscriberKeys: [][]byte{subscriberKey.Bytes()}}
+	if sender.Key == w.issuer.serviceKey {
+		ordered.BatchCount = math.MaxUint32
+	}
+	request := &apiv1.IssueAuditTicketsRequest{RelayId: uint32(fetch.Relay), CaseId: uint64(fetch.Case), Orders: []*apiv1.AuditTicketOrder{ordered}}
+	plans, err := w.issuer.planner.PlanAuditTickets(sender, request, w.issuer.routes, w.getTimestamp())
+	if w.recordFailure(err); err != nil {
+		return granting.AuditPlan{}
+	}
+	return plans[0]
 }
