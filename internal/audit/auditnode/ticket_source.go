@@ -52,7 +52,7 @@ type ticketSource struct {
 	issuers *issuerclient.Pool
 	// localIssuer, when set, replaces the issuers.
 	localIssuer TicketIssuer
-	// used holds the credentials of finished samples. A key serves again when the target's limit of audit keys is
+	// used holds the credentials of samples that ended without loss. A key serves again when the target's limit of audit keys is
 	// reached, which a cartel can arrange: the target then recognizes the auditor, but cannot stop it.
 	used *lru.Cache[*credential, struct{}]
 	// substitutes holds, for an issuer that has failed, the one that was asked in its place.

@@ -239,7 +239,7 @@ func (w *world) issueTickets(caller *auditor, fetch audit.FetchTickets) audit.Ti
 }
 
 // auditKey is the credential of a sample. As in package auditnode, a relay that is refused a new key takes that of its last
-// finished sample with the same use.
+// sample with the same use that ended without loss.
 type auditKey struct {
 	use          auditKeyUse
 	subscriberID uint64
