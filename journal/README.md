@@ -117,6 +117,7 @@ is the design on paper that preceded the code.
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
 | | [test-networks](test-networks.md) | Why five places still assemble a network, and what they share |
 | | [fault-check-rules-4](fault-check-rules-4.md) | An independent check of the promises and the changed checkers after rules 4 and wire 3 |
+| | [fault-check-new-clients](fault-check-new-clients.md) | An independent check of watchlists, last values, routes in the stream and answers from two members |
 | | [changed-tests-review](changed-tests-review.md) | Each assertion and workload that changed after the second release, and why |
 | | [subscriber-model](subscriber-model.md) | The trials and the library share one set of failover rules; reports stay at `T/10` |
 | | [simulator-ground-truth](simulator-ground-truth.md) | Owed messages derive from the seed; machines coordinate through the ledger |
