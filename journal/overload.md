@@ -34,6 +34,19 @@ in `journal/overload-switches.patch` of commit 500cefc4. 20,400, 102,000 and 408
 
 The runs differ more than the last three rows do, so the gains of 4 and of the decay are likely, not shown. Without 3, on a shared machine, 4 cut the repairs from 57,000 to 200 a second, in one run each.
 
+## The final code against the third release
+
+The results above are the prototype's. Commit a68e11b6 then alternated with befb9ec, three times on an idle machine;
+[benchmarks](../docs/benchmarks.md#overload-and-failover) has every run. The two commits also differ in much besides this design, the simulator included.
+
+- **Goodput no longer falls as the load rises.** It is 101,000 deliveries a second at 50 times and 129,000 to 158,000 at 200 times, against 2,700 to 6,300 and 7,400 to 9,500.
+  The prototype's 201,000 did not recur. At 200 times that is about a third of the load, so the p99 is 20 s. The backlog was gone 30 s later.
+- **That failover is unchanged is not shown.** After a freeze the p50 is no worse, and two runs' p99 match befb9ec's 1.7 s, but the third's is 4.1 s.
+  After a kill the median run is slower (p50 35 against 21 ms, p99 84 against 52 ms), in ranges that overlap: each version's p99 varies twofold.
+- **The 4.1 s has no known cause.** A p99 of 313 stalls is about the fourth longest. That run's processors waited 24 s for their host, but befb9ec kept 1.7 s
+  with a wait of 85 s. The run's logs were not kept, and it was not repeated. Longer batches delay the detection of a frozen primary (see [Costs](#costs)),
+  but that run's delivery p99 of 6.6 ms gives no sign of them.
+
 ## Tried and not kept
 
 | Variant | Result |
