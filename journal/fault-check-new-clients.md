@@ -93,6 +93,7 @@ These were judged by reading.
 | `withholding` counts a later deduction from a joined epoch | Slightly wider, with a planted case |
 | Spacing follows three quarters of the relays; a first loss is a certain gap; the trials' jurors reuse keys | Follow the product, and are as strict |
 | A publisher waits before it numbers above a silent standby | Follows the product. The test allows 20 s for a wait of 5 s |
+| A sentinel may file more than two records of declared loss | Follows the rule. They must still eject within three epochs; their number, and so their cost, is no longer bounded |
 | The stream simulation requires a successor | New. Its exemption covers only unregistered runs below an earlier generation, which is an open bug |
 | `overload.toml` has higher loads and a recovery | It lost the factors 2 and 3, and the script that judged goodput was deleted with its bug. No test now compares the phases |
 
