@@ -77,6 +77,9 @@ type LedgerRecord struct {
 	CartelPositionShare float64 `json:"cartel_position_share"`
 	// RecordWaits holds, for each case, the time from its first sentinel record of relay faults to the next panel.
 	RecordWaits []workload.Interval `json:"record_waits,omitempty"`
+	// UnservedPeriods holds, by stream index, the times at which a stream had a colluder or a dropper among its relays,
+	// and no honest relay that its publisher could reach.
+	UnservedPeriods map[int][]workload.Interval `json:"unserved_periods,omitempty"`
 	// Problems are the broken promises that the ledger's own records show.
 	Problems []string `json:"problems,omitempty"`
 }

@@ -71,7 +71,14 @@ func (r *run) checkPromises(report *Report) {
 	if report.BadMessages > 0 {
 		violations.addFinding("P9: applications received %d altered, repeated or reordered messages", report.BadMessages)
 	}
-	if report.DeliveryRatioMin < 1 {
+	if count := r.Counters[record.CounterSilentSkips]; count > 0 {
+		violations.addFinding("P9: subscriptions passed %d owed messages without reporting a gap", count)
+	}
+	if report.UnservedMissingCount > 0 {
+		warnings.addFinding("subscribers missed %d messages while their stream had no reachable honest relay, which happened to %d streams",
+			report.UnservedMissingCount, report.UnservedStreamCount)
+	}
+	if report.OwedCount-report.ReceivedCount > report.UnservedMissingCount {
 		faultDependent.addFinding("P9: subscribers missed %d of the %d messages that they were owed, %d of them between two that arrived; the worst epoch's delivery ratio is %.7f",
 			report.OwedCount-report.ReceivedCount, report.OwedCount, report.SkippedCount, report.DeliveryRatioMin)
 	}

@@ -161,13 +161,14 @@ func TestEachViolationIsFound(t *testing.T) {
 			ledger := &r.coordinator.Coordinator.Ledger
 			ledger.Settlements = ledger.Settlements[:4]
 		},
-		"for assigned time worth 1000":  func(r *result) { r.honest.Pay = 2000 },
-		"P9: subscribers missed 1 of":   func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesReceived, 3, -1) },
-		"P9: applications received 1":   func(r *result) { r.worker.Measurements.Counters[record.CounterBadMessages]++ },
-		"for available time worth 1000": func(r *result) { r.honest.Pay = 980 },
-		"1 machines did not finish":     func(r *result) { r.worker.IsFinished = false },
-		"crash: relay-1":                func(r *result) { r.worker.Measurements.AddProblem("crash: relay-1") },
-		"P6: from the ledger":           func(r *result) { r.coordinator.Coordinator.Ledger.Problems = []string{"P6: from the ledger"} },
+		"for assigned time worth 1000":   func(r *result) { r.honest.Pay = 2000 },
+		"P9: subscribers missed 1 of":    func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesReceived, 3, -1) },
+		"passed 1 owed messages without": func(r *result) { r.worker.Measurements.Counters[record.CounterSilentSkips]++ },
+		"P9: applications received 1":    func(r *result) { r.worker.Measurements.Counters[record.CounterBadMessages]++ },
+		"for available time worth 1000":  func(r *result) { r.honest.Pay = 980 },
+		"1 machines did not finish":      func(r *result) { r.worker.IsFinished = false },
+		"crash: relay-1":                 func(r *result) { r.worker.Measurements.AddProblem("crash: relay-1") },
+		"P6: from the ledger":            func(r *result) { r.coordinator.Coordinator.Ledger.Problems = []string{"P6: from the ledger"} },
 	} {
 		planted := newResult(t)
 		plant(planted)
@@ -364,4 +365,17 @@ func TestProcessorShortageIsAWarningAndExcusesNothing(t *testing.T) {
 	report := r.judge(t)
 	require.Contains(t, strings.Join(report.Warnings, "\n"), "waited 3.0 s for a processor")
 	require.Contains(t, strings.Join(report.Violations, "\n"), "P9")
+}
+
+func TestMissingMessageIsPermittedOnlyWhileItsStreamIsUnserved(t *testing.T) {
+	for _, test := range []struct{ streamIndex, second, violationCount int }{{0, 6, 0}, {0, 5, 1}, {0, 8, 1}, {1, 6, 1}} {
+		planted := newResult(t)
+		planted.coordinator.Coordinator.Ledger.UnservedPeriods = map[int][]workload.Interval{0: {{Start: 6 * time.Second, End: 8 * time.Second}}}
+		planted.worker.Measurements.AddToSeries(record.SeriesReceived, test.second/2, -1)
+		planted.worker.Measurements.AddMissingMessages(test.streamIndex, test.second, 1)
+		report := planted.judge(t)
+		require.Len(t, report.Violations, test.violationCount, "%+v", test)
+		require.EqualValues(t, 1-test.violationCount, report.UnservedMissingCount)
+		require.Less(t, report.DeliveryRatioMin, 1.0)
+	}
 }

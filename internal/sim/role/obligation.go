@@ -72,20 +72,9 @@ func (m *obligationModel) listSilences(site int) []workload.Interval {
 	}
 	silences := workload.MergeIntervals(timeouts)
 	for _, intervals := range outages {
-		silences = intersectIntervals(silences, intervals)
+		silences = workload.IntersectIntervals(silences, intervals)
 	}
 	return silences
-}
-
-func intersectIntervals(left, right []workload.Interval) (common []workload.Interval) {
-	for _, a := range left {
-		for _, b := range right {
-			if a.GetOverlap(b) > 0 {
-				common = append(common, workload.Interval{Start: max(a.Start, b.Start), End: min(a.End, b.End)})
-			}
-		}
-	}
-	return workload.MergeIntervals(common)
 }
 
 // obligation is the set of scheduled seconds whose messages one subscription is owed.

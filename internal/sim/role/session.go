@@ -42,6 +42,8 @@ type session struct {
 	// lastRelay is 0 until the first message.
 	lastRelay     protocol.RelayID
 	lastArrivalAt time.Duration
+	// isAfterGap is true from a reported gap to the next message.
+	isAfterGap bool
 	// messagePrice is what one message adds to a withholdable series until pricedUntil.
 	messagePrice int64
 	pricedUntil  time.Duration
@@ -64,20 +66,21 @@ func (s *session) runSession(ctx context.Context) {
 	if !s.planned.IsSlow {
 		s.recordObligation()
 	}
+	s.lastID.Second = firstSetupSecond - 1
+	defer s.recordMissingMessages(workload.MessageID{Second: s.obligation.endSecond}, false)
 	if err != nil {
 		host.logger.Warn("a subscription was never established", "stream", s.stream.GetName(), "start", s.period.Start, "error", err)
 		return
 	}
 	defer subscription.Close()
 	establishedAt, gapCount := host.timeline.GetElapsed(), 0
-	s.lastID.Second = firstSetupSecond - 1
 	for ctx.Err() == nil && (s.missingCount.Load() > 0 || host.timeline.GetElapsed() < s.period.End) {
 		if s.planned.IsSlow && s.waitForNextRead(ctx) != nil {
 			break
 		}
 		message, err := subscription.Next(ctx)
 		if _, isGap := errors.AsType[*subscriber.GapError](err); isGap {
-			gapCount++
+			gapCount, s.isAfterGap = gapCount+1, true
 			host.logger.Info("a subscription reports a gap", "stream", s.stream.GetName(), "slow", s.planned.IsSlow, "at", host.timeline.GetElapsed(), "error", err)
 			continue
 		}
@@ -184,7 +187,7 @@ func (s *session) recordMessage(message subscriber.Message) {
 		s.missingCount.Add(-1)
 		s.recordStall(message.Relay, publishedAt, arrivalAt)
 	}
-	s.recordSkips(id)
+	s.recordMissingMessages(id, s.lastRelay != 0 && s.lastID.Incarnation == id.Incarnation)
 	byteCount := len(message.Payload)
 	if !message.PublishedAt.Equal(s.lastBatchTime) {
 		byteCount, s.lastBatchTime = byteCount+frameOverheadBytes, message.PublishedAt
@@ -192,7 +195,7 @@ func (s *session) recordMessage(message subscriber.Message) {
 	if s.lastRelay == 0 {
 		s.firstID = id
 	}
-	s.lastID, s.lastRelay, s.lastArrivalAt = id, message.Relay, arrivalAt
+	s.lastID, s.lastRelay, s.lastArrivalAt, s.isAfterGap = id, message.Relay, arrivalAt, false
 	host.recorder.Update(func(measurements *record.Measurements) {
 		if arrivalBucket, isInTrafficTime := buckets.FindIndex(arrivalAt); isInTrafficTime {
 			measurements.AddToSeries(record.SeriesDeliveries, arrivalBucket, 1)
@@ -225,27 +228,33 @@ func (s *session) recordAssignment(primary protocol.RelayID, message subscriber.
 	}
 }
 
-// recordSkips counts the owed messages between the previous message and id. One publisher process sent both, so it
-// sent those too, whatever happened to its machine before or after.
-func (s *session) recordSkips(id workload.MessageID) {
-	previous := s.lastID
-	if s.lastRelay == 0 || previous.Incarnation != id.Incarnation {
-		return
-	}
-	for second := max(previous.Second, s.obligation.firstSecond); second <= id.Second; second++ {
-		skippedCount := id.Ordinal
-		if second < id.Second {
-			skippedCount = s.stream.CountMessages(second)
+// recordMissingMessages counts the owed messages between the previous message and next. If one publisher process sent
+// both, they are skips: it sent those too, whatever happened to its machine before or after.
+func (s *session) recordMissingMessages(next workload.MessageID, isSkip bool) {
+	previous, buckets := s.lastID, s.host.plan.Buckets
+	for second := max(previous.Second, s.obligation.firstSecond); second <= next.Second; second++ {
+		count := next.Ordinal
+		if second < next.Second {
+			count = s.stream.CountMessages(second)
 		}
 		if second == previous.Second {
-			skippedCount -= previous.Ordinal + 1
+			count -= previous.Ordinal + 1
 		}
-		if skippedCount > 0 && s.obligation.coversSecond(second) {
-			bucketIndex, _ := s.host.plan.Buckets.FindIndex(time.Duration(second) * time.Second)
-			s.host.recorder.Update(func(measurements *record.Measurements) {
-				measurements.AddToSeries(record.SeriesSkipped, bucketIndex, int64(skippedCount))
-			})
+		if count <= 0 || !s.obligation.coversSecond(second) {
+			continue
 		}
+		bucketIndex, _ := buckets.FindIndex(time.Duration(second) * time.Second)
+		s.host.recorder.Update(func(measurements *record.Measurements) {
+			if !buckets.Phases[buckets.List[bucketIndex].PhaseIndex].BestEffort {
+				measurements.AddMissingMessages(s.stream.Index, second, int64(count))
+			}
+			if isSkip {
+				measurements.AddToSeries(record.SeriesSkipped, bucketIndex, int64(count))
+			}
+			if isSkip && !s.isAfterGap {
+				measurements.Counters[record.CounterSilentSkips] += int64(count)
+			}
+		})
 	}
 }
 

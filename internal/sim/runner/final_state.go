@@ -38,7 +38,10 @@ func (c *coordinator) checkFinalState(ctx context.Context) error {
 		}
 		settlements[acknowledged.Epoch] = settlement
 	}
-	c.updateObserver(func(ledger *observer.Observer) { ledger.CheckFinalState(state, settlements) })
+	c.updateObserver(func(ledger *observer.Observer) {
+		ledger.CheckFinalState(state, settlements)
+		ledger.MeasureUnservedPeriods(c.record.Droppers)
+	})
 	return nil
 }
 
