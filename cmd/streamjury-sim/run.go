@@ -57,6 +57,7 @@ type runCommand struct {
 	Resume         bool       `help:"Rejoin a run in progress after this machine failed or was replaced. Implies --tolerate-faults."`
 	Narrate        bool       `help:"Print flags and juries too."`
 	Profile        bool       `help:"Write a CPU profile and a heap profile of one process of each role to --out."`
+	RelayThreads   uint8      `default:"1" placeholder:"N" help:"GOMAXPROCS of each relay. A deployed relay uses all cores of its machine."`
 	LogLevel       slog.Level `default:"info" help:"Level of the processes' logs: debug, info, warn or error."`
 }
 
@@ -71,6 +72,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	return runPlan(ctx, runner.Options{
 		Input: input, Machine: *cmp.Or(c.Index, new(0)), OutputDirectory: c.Out, DataDirectory: cmp.Or(c.Data, c.Out),
 		ToleratesFaults: c.TolerateFaults, Resumes: c.Resume, Narrates: c.Narrate, LogLevel: c.LogLevel, Profiles: c.Profile,
+		RelayThreadCount: int(c.RelayThreads),
 	})
 }
 

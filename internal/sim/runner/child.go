@@ -97,7 +97,7 @@ func (c *child) spawnIfDueLocked() {
 	process, err := supervisor.Start(supervisor.Command{
 		Path:        r.RoleCommand[0],
 		Arguments:   append(slices.Clone(r.RoleCommand[1:]), c.process.GetName()),
-		Environment: []string{"GOMAXPROCS=" + strconv.Itoa(getThreadLimit(c.process.Role))},
+		Environment: []string{"GOMAXPROCS=" + strconv.Itoa(r.getThreadLimit(c.process.Role))},
 		LogPath:     c.getLogPath(),
 		HandleLine:  func(line []byte) { c.handleStatus(line, &peakResidentBytes) },
 	})

@@ -38,6 +38,8 @@ type Options struct {
 	LogLevel slog.Level
 	// Profiles writes profiles of this machine's first process of each role to the output directory.
 	Profiles bool
+	// RelayThreadCount is each relay's GOMAXPROCS, which is at least 1.
+	RelayThreadCount int
 	// RoleCommand is the executable and the arguments that call role.Run.
 	RoleCommand []string
 	Progress    io.Writer

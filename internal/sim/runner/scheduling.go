@@ -12,8 +12,8 @@ import (
 const weightPerNiceLevel = 1.25
 
 // getThreadLimit keeps hundreds of processes on a large machine from each starting a thread for every core.
-func getThreadLimit(role plan.Role) int {
-	limits := map[plan.Role]int{plan.RoleLedger: 8, plan.RoleSponsor: 8, plan.RoleSubscriber: 4, plan.RolePublisher: 2, plan.RoleRelay: 1}
+func (r *runner) getThreadLimit(role plan.Role) int {
+	limits := map[plan.Role]int{plan.RoleLedger: 8, plan.RoleSponsor: 8, plan.RoleSubscriber: 4, plan.RolePublisher: 2, plan.RoleRelay: max(r.RelayThreadCount, 1)}
 	return min(limits[role], runtime.GOMAXPROCS(0))
 }
 
@@ -29,7 +29,7 @@ func getRelayNiceIncrement(relayCount, subscriberThreadCount int) int {
 
 // lowerRelayPriority applies to every thread of the process group processID. A failure only leaves the priority as it is.
 func (r *runner) lowerRelayPriority(processID int) {
-	increment := getRelayNiceIncrement(len(r.children[plan.RoleRelay]), len(r.children[plan.RoleSubscriber])*getThreadLimit(plan.RoleSubscriber))
+	increment := getRelayNiceIncrement(len(r.children[plan.RoleRelay]), len(r.children[plan.RoleSubscriber])*r.getThreadLimit(plan.RoleSubscriber))
 	if niceValue, err := syscall.Getpriority(syscall.PRIO_PGRP, processID); err == nil {
 		if runtime.GOOS == "linux" {
 			niceValue = 20 - niceValue // The system call avoids negative results.
