@@ -72,7 +72,7 @@ func (r *run) checkPromises(report *Report) {
 		violations.addFinding("P9: applications received %d altered, repeated or reordered messages", report.BadMessages)
 	}
 	if count := r.Counters[record.CounterSilentSkips]; count > 0 {
-		violations.addFinding("P9: subscriptions passed %d owed messages without reporting a gap", count)
+		violations.addFinding("P9: subscriptions passed %d published messages without reporting a gap", count)
 	}
 	if report.UnservedMissingCount > 0 {
 		warnings.addFinding("subscribers missed %d messages while their stream had no reachable honest relay, which happened to %d streams",

@@ -161,14 +161,14 @@ func TestEachViolationIsFound(t *testing.T) {
 			ledger := &r.coordinator.Coordinator.Ledger
 			ledger.Settlements = ledger.Settlements[:4]
 		},
-		"for assigned time worth 1000":   func(r *result) { r.honest.Pay = 2000 },
-		"P9: subscribers missed 1 of":    func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesReceived, 3, -1) },
-		"passed 1 owed messages without": func(r *result) { r.worker.Measurements.Counters[record.CounterSilentSkips]++ },
-		"P9: applications received 1":    func(r *result) { r.worker.Measurements.Counters[record.CounterBadMessages]++ },
-		"for available time worth 1000":  func(r *result) { r.honest.Pay = 980 },
-		"1 machines did not finish":      func(r *result) { r.worker.IsFinished = false },
-		"crash: relay-1":                 func(r *result) { r.worker.Measurements.AddProblem("crash: relay-1") },
-		"P6: from the ledger":            func(r *result) { r.coordinator.Coordinator.Ledger.Problems = []string{"P6: from the ledger"} },
+		"for assigned time worth 1000":        func(r *result) { r.honest.Pay = 2000 },
+		"P9: subscribers missed 1 of":         func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesReceived, 3, -1) },
+		"passed 1 published messages without": func(r *result) { r.worker.Measurements.Counters[record.CounterSilentSkips]++ },
+		"P9: applications received 1":         func(r *result) { r.worker.Measurements.Counters[record.CounterBadMessages]++ },
+		"for available time worth 1000":       func(r *result) { r.honest.Pay = 980 },
+		"1 machines did not finish":           func(r *result) { r.worker.IsFinished = false },
+		"crash: relay-1":                      func(r *result) { r.worker.Measurements.AddProblem("crash: relay-1") },
+		"P6: from the ledger":                 func(r *result) { r.coordinator.Coordinator.Ledger.Problems = []string{"P6: from the ledger"} },
 	} {
 		planted := newResult(t)
 		plant(planted)

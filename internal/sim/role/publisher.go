@@ -30,9 +30,10 @@ const (
 
 // scheduledMessage is one message of one second.
 type scheduledMessage struct {
-	stream  *workload.Stream
-	ordinal int
-	offset  time.Duration
+	stream         *workload.Stream
+	publishedCount *uint32
+	ordinal        int
+	offset         time.Duration
 }
 
 // loadGenerator publishes the schedule of one publisher process.
@@ -41,7 +42,9 @@ type loadGenerator struct {
 	publisher   *publisher.Publisher
 	streams     []*workload.Stream
 	messages    []scheduledMessage
-	incarnation uint8
+	incarnation uint32
+	// publishedCounts is indexed like streams.
+	publishedCounts []uint32
 }
 
 func runPublisher(ctx context.Context, env *environment) error {
@@ -51,7 +54,8 @@ func runPublisher(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer ledger.Close()
-	generator := loadGenerator{environment: env, streams: env.plan.ListPublishedStreams(env.process.Index), incarnation: uint8(rand.Uint32())}
+	generator := loadGenerator{environment: env, streams: env.plan.ListPublishedStreams(env.process.Index), incarnation: rand.Uint32()}
+	generator.publishedCounts = make([]uint32, len(generator.streams))
 	generator.publisher, err = publisher.Open(ctx, publisher.Config{
 		Ledger: ledger, Key: env.plan.GetProcessKey(plan.RolePublisher, env.process.Index), StateDirectory: env.dataDirectory,
 		BatchInterval: time.Duration(env.plan.Scenario.Run.BatchIntervalMs * float64(time.Millisecond)), Dial: dial, Now: env.now, Logger: env.logger,
@@ -98,9 +102,9 @@ func getFirstSecond(elapsed time.Duration, isRestarted bool) int {
 
 func (g *loadGenerator) publishSecond(ctx context.Context, second int, getTime func() time.Duration) error {
 	g.messages = g.messages[:0]
-	for _, stream := range g.streams {
+	for index, stream := range g.streams {
 		for ordinal, offset := range stream.ListMessageOffsets(second) {
-			g.messages = append(g.messages, scheduledMessage{stream: stream, ordinal: ordinal, offset: offset})
+			g.messages = append(g.messages, scheduledMessage{stream: stream, publishedCount: &g.publishedCounts[index], ordinal: ordinal, offset: offset})
 		}
 	}
 	slices.SortStableFunc(g.messages, func(a, b scheduledMessage) int { return cmp.Compare(a.offset, b.offset) })
@@ -117,7 +121,8 @@ func (g *loadGenerator) publishSecond(ctx context.Context, second int, getTime f
 				return err
 			}
 		}
-		id := workload.MessageID{Second: second, Ordinal: message.ordinal, Incarnation: g.incarnation}
+		*message.publishedCount++
+		id := workload.MessageID{Second: second, Ordinal: message.ordinal, Incarnation: g.incarnation, Number: *message.publishedCount}
 		payload := message.stream.NewPayload(id, max(start, getTime()))
 		if _, err := g.publisher.Publish(ctx, plan.GetStreamID(message.stream.Index), payload); err != nil {
 			return fmt.Errorf("publish on stream %s: %w", message.stream.GetName(), err)

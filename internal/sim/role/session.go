@@ -33,7 +33,8 @@ type session struct {
 	// isInitial marks a subscription that exists when the process starts.
 	isInitial bool
 
-	obligation obligation
+	obligation    obligation
+	establishedAt time.Duration
 	// missingCount is the number of owed messages that have not arrived.
 	missingCount atomic.Int64
 
@@ -67,13 +68,14 @@ func (s *session) runSession(ctx context.Context) {
 		s.recordObligation()
 	}
 	s.lastID.Second = firstSetupSecond - 1
-	defer s.recordMissingMessages(workload.MessageID{Second: s.obligation.endSecond}, false)
+	defer s.recordMissingMessages(workload.MessageID{Second: s.obligation.endSecond})
 	if err != nil {
 		host.logger.Warn("a subscription was never established", "stream", s.stream.GetName(), "start", s.period.Start, "error", err)
 		return
 	}
 	defer subscription.Close()
-	establishedAt, gapCount := host.timeline.GetElapsed(), 0
+	s.establishedAt = host.timeline.GetElapsed()
+	gapCount := 0
 	for ctx.Err() == nil && (s.missingCount.Load() > 0 || host.timeline.GetElapsed() < s.period.End) {
 		if s.planned.IsSlow && s.waitForNextRead(ctx) != nil {
 			break
@@ -99,7 +101,7 @@ func (s *session) runSession(ctx context.Context) {
 		host.logger.Warn("a subscription ended without messages that it was owed", "stream", s.stream.GetName(), "missing_count", missingCount,
 			"site", s.site, "publisher_site", host.plan.GetPublisher(s.stream.Index).Site, "first_second", s.obligation.firstSecond,
 			"end_second", s.obligation.endSecond, "first_message", s.firstID, "last_message", s.lastID, "last_relay", s.lastRelay, "stats", subscription.GetStats(),
-			"status", subscription.GetStatus(), "gap_count", gapCount, "established_at", establishedAt, "last_arrival_at", s.lastArrivalAt, "ended_at", host.timeline.GetElapsed())
+			"status", subscription.GetStatus(), "gap_count", gapCount, "established_at", s.establishedAt, "last_arrival_at", s.lastArrivalAt, "ended_at", host.timeline.GetElapsed())
 	}
 }
 
@@ -187,7 +189,7 @@ func (s *session) recordMessage(message subscriber.Message) {
 		s.missingCount.Add(-1)
 		s.recordStall(message.Relay, publishedAt, arrivalAt)
 	}
-	s.recordMissingMessages(id, s.lastRelay != 0 && s.lastID.Incarnation == id.Incarnation)
+	s.recordMissingMessages(id)
 	byteCount := len(message.Payload)
 	if !message.PublishedAt.Equal(s.lastBatchTime) {
 		byteCount, s.lastBatchTime = byteCount+frameOverheadBytes, message.PublishedAt
@@ -228,10 +230,14 @@ func (s *session) recordAssignment(primary protocol.RelayID, message subscriber.
 	}
 }
 
-// recordMissingMessages counts the owed messages between the previous message and next. If one publisher process sent
-// both, they are skips: it sent those too, whatever happened to its machine before or after.
-func (s *session) recordMissingMessages(next workload.MessageID, isSkip bool) {
+// recordMissingMessages counts the owed messages between the previous message and next, which has no Number at the
+// session's end. If one publisher process sent both, they are skips: it sent those too, whatever happened to its machine.
+func (s *session) recordMissingMessages(next workload.MessageID) {
 	previous, buckets := s.lastID, s.host.plan.Buckets
+	isSilent, isSkip := next.Number != 0 && !s.isAfterGap, previous.Number != 0 && next.Number != 0 && previous.Incarnation == next.Incarnation
+	if isSilent && isSkip && next.Number > previous.Number+1 {
+		s.host.recorder.AddToCounter(record.CounterSilentSkips, int(next.Number-previous.Number-1))
+	}
 	for second := max(previous.Second, s.obligation.firstSecond); second <= next.Second; second++ {
 		count := next.Ordinal
 		if second < next.Second {
@@ -245,14 +251,11 @@ func (s *session) recordMissingMessages(next workload.MessageID, isSkip bool) {
 		}
 		bucketIndex, _ := buckets.FindIndex(time.Duration(second) * time.Second)
 		s.host.recorder.Update(func(measurements *record.Measurements) {
-			if !buckets.Phases[buckets.List[bucketIndex].PhaseIndex].BestEffort {
+			if (!isSilent || time.Duration(second)*time.Second < s.establishedAt) && !buckets.Phases[buckets.List[bucketIndex].PhaseIndex].BestEffort {
 				measurements.AddMissingMessages(s.stream.Index, second, int64(count))
 			}
 			if isSkip {
 				measurements.AddToSeries(record.SeriesSkipped, bucketIndex, int64(count))
-			}
-			if isSkip && !s.isAfterGap {
-				measurements.Counters[record.CounterSilentSkips] += int64(count)
 			}
 		})
 	}

@@ -63,19 +63,20 @@ func TestObligationFollowsThePlan(t *testing.T) {
 
 func TestSessionCountsMissingAndBadMessages(t *testing.T) {
 	for name, test := range map[string]struct {
-		change                                       func([][]byte) [][]byte
-		missingCount, skipped, silentCount, badCount int64
+		change                                                    func([][]byte) [][]byte
+		missingCount, listedCount, skipped, silentCount, badCount int64
 		// gapIndex is that of the message that follows a reported gap.
 		gapIndex int
 	}{
-		"complete":   {change: func(all [][]byte) [][]byte { return all }},
-		"last lost":  {change: func(all [][]byte) [][]byte { return all[:len(all)-1] }, missingCount: 1},
-		"hole":       {change: func(all [][]byte) [][]byte { return slices.Delete(all, 5, 50) }, missingCount: 45, skipped: 45, silentCount: 45, gapIndex: 4},
-		"gap":        {change: func(all [][]byte) [][]byte { return slices.Delete(all, 5, 50) }, missingCount: 45, skipped: 45, gapIndex: 5},
-		"first lost": {change: func(all [][]byte) [][]byte { return all[30:] }, missingCount: 30},
-		"repeated":   {change: func(all [][]byte) [][]byte { return slices.Insert(all, 5, all[4]) }, badCount: 1},
-		"altered":    {change: func(all [][]byte) [][]byte { all[5][20]++; return all }, missingCount: 1, skipped: 1, silentCount: 1, badCount: 1},
-		"reordered":  {change: func(all [][]byte) [][]byte { all[5], all[6] = all[6], all[5]; return all }, missingCount: 1, skipped: 1, silentCount: 1, badCount: 1},
+		"complete":     {change: func(all [][]byte) [][]byte { return all }},
+		"last lost":    {change: func(all [][]byte) [][]byte { return all[:len(all)-1] }, missingCount: 1, listedCount: 1},
+		"hole":         {change: func(all [][]byte) [][]byte { return slices.Delete(all, 5, 50) }, missingCount: 45, skipped: 45, silentCount: 45, gapIndex: 4},
+		"gap":          {change: func(all [][]byte) [][]byte { return slices.Delete(all, 5, 50) }, missingCount: 45, listedCount: 45, skipped: 45, gapIndex: 5},
+		"first lost":   {change: func(all [][]byte) [][]byte { return all[30:] }, missingCount: 30, gapIndex: 1},
+		"gap at start": {change: func(all [][]byte) [][]byte { return all[30:] }, missingCount: 30, listedCount: 30},
+		"repeated":     {change: func(all [][]byte) [][]byte { return slices.Insert(all, 5, all[4]) }, badCount: 1},
+		"altered":      {change: func(all [][]byte) [][]byte { all[5][20]++; return all }, missingCount: 1, skipped: 1, silentCount: 1, badCount: 1},
+		"reordered":    {change: func(all [][]byte) [][]byte { all[5], all[6] = all[6], all[5]; return all }, missingCount: 1, skipped: 1, silentCount: 1, badCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := newSubscriberHost(newTestEnvironment(t, time.Hour))
@@ -85,23 +86,35 @@ func TestSessionCountsMissingAndBadMessages(t *testing.T) {
 			var payloads [][]byte
 			for second := range 10 {
 				for ordinal := range stream.CountMessages(second) {
-					payloads = append(payloads, stream.NewPayload(workload.MessageID{Second: second, Ordinal: ordinal}, time.Duration(second)*time.Second))
+					payloads = append(payloads, stream.NewPayload(workload.MessageID{Second: second, Ordinal: ordinal, Number: uint32(len(payloads) + 1)}, time.Duration(second)*time.Second))
 				}
 			}
 			for index, payload := range test.change(payloads) {
 				tested.isAfterGap = tested.isAfterGap || index == test.gapIndex
 				tested.recordMessage(subscriber.Message{Payload: payload, Relay: 1})
 			}
-			tested.recordMissingMessages(workload.MessageID{Second: 10}, false)
+			tested.recordMissingMessages(workload.MessageID{Second: 10})
 			measured, listedCount := host.recorder.TakeMeasurements(), int64(0)
 			for _, count := range measured.MissingCounts[0] {
 				listedCount += count
 			}
-			require.Equal(t, test.missingCount, listedCount)
+			require.Equal(t, test.listedCount, listedCount)
 			require.Equal(t, test.silentCount, measured.Counters[record.CounterSilentSkips])
 			require.Equal(t, test.missingCount, measured.SumSeries(record.SeriesOwed)-measured.SumSeries(record.SeriesReceived))
 			require.Equal(t, test.skipped, measured.SumSeries(record.SeriesSkipped))
 			require.Equal(t, test.badCount, measured.Counters[record.CounterBadMessages])
 		})
 	}
+}
+
+func TestMessagesThatWereNeverPublishedAreNoSilentSkips(t *testing.T) {
+	host := newSubscriberHost(newTestEnvironment(t, time.Hour))
+	tested := &session{host: host, stream: &host.plan.Streams[0], period: workload.Interval{Start: 280 * time.Second, End: 300 * time.Second}}
+	tested.recordObligation()
+	for index, second := range []int{281, 290} {
+		tested.recordMessage(subscriber.Message{Payload: tested.stream.NewPayload(workload.MessageID{Second: second, Number: uint32(index + 1)}, time.Duration(second)*time.Second), Relay: 1})
+	}
+	measured := host.recorder.TakeMeasurements()
+	require.Positive(t, measured.SumSeries(record.SeriesSkipped))
+	require.Zero(t, measured.Counters[record.CounterSilentSkips])
 }

@@ -9,11 +9,11 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 )
 
-// A payload is: checksum (4 bytes), second (4), ordinal (3), incarnation (1), publish delay in microseconds (4), filler.
+// A payload is 4 bytes each of checksum, second, ordinal, publish delay in microseconds, incarnation and number; then filler.
 // The checksum covers the rest and the stream's index, independently of the publisher's signature.
 const (
 	// MinPayloadBytes is the size of the header; smaller planned sizes are rounded up to it.
-	MinPayloadBytes = 16
+	MinPayloadBytes = 24
 	checksumBytes   = 4
 )
 
@@ -24,7 +24,9 @@ type MessageID struct {
 	Second  int
 	Ordinal int
 	// Incarnation is chosen at random by each start of the publisher process.
-	Incarnation uint8
+	Incarnation uint32
+	// Number counts the messages that the incarnation has published on the stream, which under overload is not all of the schedule.
+	Number uint32
 }
 
 // IsAfter reports whether id follows other in the schedule.
@@ -39,8 +41,9 @@ func (s *Stream) NewPayload(id MessageID, publishedAt time.Duration) []byte {
 	payload := make([]byte, int(min(max(size, MinPayloadBytes), scenario.MaxPayloadBytes)))
 	binary.LittleEndian.PutUint32(payload[4:], uint32(int32(id.Second)))
 	binary.LittleEndian.PutUint32(payload[8:], uint32(id.Ordinal))
-	payload[11] = id.Incarnation
 	binary.LittleEndian.PutUint32(payload[12:], uint32((publishedAt - time.Duration(id.Second)*time.Second).Microseconds()))
+	binary.LittleEndian.PutUint32(payload[16:], id.Incarnation)
+	binary.LittleEndian.PutUint32(payload[20:], id.Number)
 	for offset := MinPayloadBytes; offset < len(payload); offset++ {
 		payload[offset] = byte(seed >> (offset % 57))
 	}
@@ -58,8 +61,9 @@ func (s *Stream) ParsePayload(payload []byte) (id MessageID, publishedAt time.Du
 	}
 	id = MessageID{
 		Second:      int(int32(binary.LittleEndian.Uint32(payload[4:]))),
-		Ordinal:     int(binary.LittleEndian.Uint32(payload[8:]) & (1<<24 - 1)),
-		Incarnation: payload[11],
+		Ordinal:     int(binary.LittleEndian.Uint32(payload[8:])),
+		Incarnation: binary.LittleEndian.Uint32(payload[16:]),
+		Number:      binary.LittleEndian.Uint32(payload[20:]),
 	}
 	delay := time.Duration(binary.LittleEndian.Uint32(payload[12:])) * time.Microsecond
 	return id, time.Duration(id.Second)*time.Second + delay, nil

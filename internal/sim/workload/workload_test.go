@@ -49,7 +49,7 @@ func TestRateChangeMultipliesAFractionOfOneTier(t *testing.T) {
 func TestPayloadRoundTripsAndDetectsAnyChange(t *testing.T) {
 	streams := NewStreams(loadReference(t))
 	rapid.Check(t, func(t *rapid.T) {
-		id := MessageID{Second: rapid.IntRange(-1_000_000, 100_000).Draw(t, "second"), Ordinal: rapid.IntRange(0, 1<<20).Draw(t, "ordinal"), Incarnation: 255}
+		id := MessageID{Second: rapid.IntRange(-1_000_000, 100_000).Draw(t, "second"), Ordinal: rapid.IntRange(0, 1<<20).Draw(t, "ordinal"), Incarnation: 1 << 31, Number: 7}
 		publishedAt := time.Duration(id.Second)*time.Second + time.Duration(rapid.IntRange(0, 60_000_000).Draw(t, "delay"))*time.Microsecond
 		payload := streams[0].NewPayload(id, publishedAt)
 		parsedID, parsedTime, err := streams[0].ParsePayload(payload)
