@@ -126,6 +126,7 @@ is the design on paper that preceded the code.
 | | [single-machine-runs](single-machine-runs.md) | Every scenario and variants of the reference on real processes, with each failure |
 | | [real-machine-runs](real-machine-runs.md) | What each step from 26 machines to 1,000 exposed |
 | | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, stage by stage, beside its limit |
+| | [full-scale](full-scale.md) | Runs of three epochs with every fault, on real machines |
 | | [honest-judge](honest-judge.md) | Loss counts what was assigned, and the simulator counts the traffic itself |
 | | [unlisted-adversaries](unlisted-adversaries.md) | Droppers and cartel tactics devised from the manual alone |
 | | [trial-cost](trial-cost.md) | The processor time of the trials |

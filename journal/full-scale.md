@@ -1,0 +1,7 @@
+# The main job at full scale
+
+[where-the-time-goes](where-the-time-goes.md) has the first run, of one epoch. This file has the runs of three epochs, with every fault.
+
+## The questions for a cluster
+1. Does a tenth of the network keep its promises through the partition, the loss of a tenth of the machines and of half of the issuers? With 200,000 separate devices it
+   needs about 19 cores that nothing else uses, for 35 minutes, and its answer decides whether the full size is worth its cost.
