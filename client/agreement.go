@@ -36,8 +36,8 @@ func (p *nodePool) isTrusted(node *nodeConnection) bool {
 }
 
 // callTwoMembers is call for an answer that one member must not decide. It returns the first two answers of
-// different members that match, or a trusted member's answer twice. It asks two members at once, and all of them once
-// two have differed. If a record changes so often that all differ, each then reads it just after the next seal.
+// different members that match, or a trusted member's answer twice. It asks two members at once, and all that have not
+// failed once two have differed. If a record changes so often that those differ, every member then reads it just after the next seal.
 func callTwoMembers[Request, Response any](
 	ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error), request *Request, isMatch func(a, b *Response) bool,
 ) (first, second *Response, err error) {
@@ -54,7 +54,7 @@ func callTwoMembers[Request, Response any](
 	err = c.retry(ctx, func(current *attempt) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		nodes, timeout := c.selectAskedNodes(current, len(responses)), current.timeout
+		nodes, timeout := c.selectAskedNodes(current, len(responses), haveAllDiffered), current.timeout
 		if haveAllDiffered {
 			ctx, timeout = context.WithValue(ctx, alignedReadContextKey{}, true), timeout+rpc.GetMaxAlignmentDelay(c.config.Genesis.Parameters)
 		}
@@ -77,9 +77,12 @@ func callTwoMembers[Request, Response any](
 			if received.err != nil && received.node == current.node {
 				return received.err
 			} else if received.err != nil {
-				c.nodes.failOver(received.node)
+				if getFinalError(received.err) == nil {
+					c.nodes.failOver(received.node)
+				}
 				continue
 			}
+			received.node.hasFailed.Store(false)
 			if first, second = received.response, received.response; c.nodes.isTrusted(received.node) {
 				return nil
 			}
@@ -99,20 +102,22 @@ func callTwoMembers[Request, Response any](
 		return nil, nil, err
 	}
 	for outvoted := range responses {
-		c.nodes.failOver(outvoted)
+		c.nodes.demote(outvoted)
 	}
 	return first, second, nil
 }
 
 // selectAskedNodes returns the attempt's node, and those to ask with it after answerCount members have answered.
-func (c *Client) selectAskedNodes(current *attempt, answerCount int) []*nodeConnection {
+func (c *Client) selectAskedNodes(current *attempt, answerCount int, includesFailed bool) []*nodeConnection {
 	switch {
 	case c.nodes.isTrusted(current.node) || answerCount == 1 || answerCount == 0 && current.refusal != nil:
 		return []*nodeConnection{current.node}
 	case answerCount == 0:
 		return slices.DeleteFunc([]*nodeConnection{current.node, c.nodes.selectNode(current.node)}, func(node *nodeConnection) bool { return node == nil })
 	}
-	return append(slices.DeleteFunc(c.nodes.listNodes(), func(node *nodeConnection) bool { return node.isMember(current.node.member) }), current.node)
+	return append(slices.DeleteFunc(c.nodes.listNodes(), func(node *nodeConnection) bool {
+		return node.isMember(current.node.member) || node.hasFailed.Load() && !includesFailed
+	}), current.node)
 }
 
 // callAgreed is callTwoMembers for answers that must be equal.

@@ -33,6 +33,8 @@ type fakeNode struct {
 	export  func(*connect.ServerStream[apiv1.FileChunk]) error
 	relay   *apiv1.Relay
 	sponsor *apiv1.Sponsor
+	// getAccount returns a balance.
+	getAccount func(context.Context) (uint64, error)
 	// getNetwork may be nil.
 	getNetwork func(context.Context) error
 	// hasNoMethods makes the node answer as an earlier release does to a method that it lacks.
@@ -57,6 +59,11 @@ func (n fakeNode) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReque
 		return n.UnimplementedLedgerServiceHandler.GetNetwork(ctx, request)
 	}
 	return new(apiv1.Network), n.getNetwork(ctx)
+}
+
+func (n fakeNode) GetAccount(ctx context.Context, _ *apiv1.GetAccountRequest) (*apiv1.Account, error) {
+	balance, err := n.getAccount(ctx)
+	return &apiv1.Account{Balance: balance}, err
 }
 
 func (n fakeNode) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) (*apiv1.Relay, error) {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -34,6 +35,8 @@ type nodeConnection struct {
 	submitter  batchSubmitter
 	// receivedBytes counts what every socket to this node has read.
 	receivedBytes *byteCounter
+	// hasFailed is true from a failOver until the node's next answer.
+	hasFailed atomic.Bool
 }
 
 func (n *nodeConnection) isMember(member *apiv1.LedgerMember) bool {
@@ -230,12 +233,22 @@ func (p *nodePool) prefer(id ReplicaID) {
 func (p *nodePool) failOver(failed *nodeConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	failed.hasFailed.Store(true)
 	index := slices.Index(p.nodes, failed)
 	if index == 0 {
 		p.failoverCount++
 	}
 	if index >= 0 {
 		p.nodes = append(slices.Delete(p.nodes, index, index+1), failed)
+	}
+}
+
+// demote moves a node whose answer was not confirmed behind the others, but not behind one that has failed.
+func (p *nodePool) demote(answered *nodeConnection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := slices.Index(p.nodes, answered); index >= 0 && index+1 < len(p.nodes) && !p.nodes[index+1].hasFailed.Load(); index++ {
+		p.nodes[index], p.nodes[index+1] = p.nodes[index+1], answered
 	}
 }
 

@@ -80,6 +80,7 @@ func (c *Client) retryOn(ctx context.Context, backoffLimit time.Duration, select
 		previousBytes := node.receivedBytes.total.Load()
 		err := try(&current)
 		if err == nil {
+			node.hasFailed.Store(false)
 			c.refreshMembersWhenDue()
 			return nil
 		}
@@ -99,13 +100,18 @@ func (c *Client) retryOn(ctx context.Context, backoffLimit time.Duration, select
 			c.learnAddedMembers(current.answered)
 		} else {
 			// Of two answers that differ, the earlier one is dropped.
+			node.hasFailed.Store(false)
 			failed, current.answered, current.refusal = current.answered, node, nil
 			if final != nil {
 				current.refusal = err
 			}
 		}
 		if failed != nil && ctx.Err() == nil {
-			c.nodes.failOver(failed)
+			if failed == node || current.hasTriedAllNodes.Load() {
+				c.nodes.failOver(failed)
+			} else {
+				c.nodes.demote(failed)
+			}
 			c.sleep(ctx, retry.GetDelay(current.failureCount, minBackoff, backoffLimit))
 			current.failureCount++
 			if failed == node && node.receivedBytes.total.Load()-previousBytes >= minProgressBytes {

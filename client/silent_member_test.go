@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,32 +11,74 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
-func TestSilentMemberIsNotAskedAgainWhileTwoOthersAnswer(t *testing.T) {
+// newSilentNode counts the requests that it leaves unanswered until their timeout.
+func newSilentNode(timeoutCount *atomic.Int32) fakeNode {
+	return fakeNode{getAccount: func(ctx context.Context) (uint64, error) {
+		start := time.Now()
+		if <-ctx.Done(); time.Since(start) > 900*time.Millisecond {
+			timeoutCount.Add(1)
+		}
+		return 0, ctx.Err()
+	}}
+}
+
+func TestSilentMemberIsNotAwaitedAgainWhileTwoOthersRefuse(t *testing.T) {
 	t.Parallel()
 	newRefusingNode := func(delay time.Duration) fakeNode {
-		return fakeNode{getNetwork: func(context.Context) error {
+		return fakeNode{getAccount: func(context.Context) (uint64, error) {
 			time.Sleep(delay)
-			return connect.NewError(connect.CodeNotFound, errors.New("no such record"))
+			return 0, connect.NewError(connect.CodeNotFound, errors.New("no such record"))
 		}}
 	}
-	var silentRequestCount atomic.Int32
-	silent := fakeNode{getNetwork: func(ctx context.Context) error {
-		silentRequestCount.Add(1)
-		<-ctx.Done()
-		return ctx.Err()
-	}}
-	ledger := newClient(t, newRefusingNode(200*time.Millisecond), newRefusingNode(0), silent)
-	const callCount, maxSilentRequestCount = 5, 2
-	for range callCount {
-		_, err := ledger.GetNetwork(t.Context())
+	var timeoutCount atomic.Int32
+	ledger := newClient(t, newRefusingNode(100*time.Millisecond), newRefusingNode(0), newSilentNode(&timeoutCount))
+	for range 5 {
+		_, err := ledger.GetBalance(t.Context(), client.PublicKey{})
 		require.ErrorIs(t, err, client.ErrNotFound)
 	}
-	var violation error
-	if count := silentRequestCount.Load(); count > maxSilentRequestCount {
-		violation = fmt.Errorf("the silent member got %d requests in %d calls, expected at most %d", count, callCount, maxSilentRequestCount)
+	require.LessOrEqual(t, timeoutCount.Load(), int32(1))
+}
+
+func TestSilentMemberIsNotAwaitedAgainWhileARecordChanges(t *testing.T) {
+	t.Parallel()
+	// The first four answers of each call differ.
+	var answerCount atomic.Uint64
+	changing := fakeNode{getAccount: func(context.Context) (uint64, error) { return min(answerCount.Add(1), 5), nil }}
+	var timeoutCount atomic.Int32
+	ledger := newClient(t, changing, changing, newSilentNode(&timeoutCount))
+	for range 5 {
+		answerCount.Store(0)
+		balance, err := ledger.GetBalance(t.Context(), client.PublicKey{})
+		require.NoError(t, err)
+		require.EqualValues(t, 5, balance)
 	}
-	expectedfailure.Require(t, "silent-member-delays-each-query", violation, "the silent member got")
+	require.LessOrEqual(t, timeoutCount.Load(), int32(1))
+}
+
+func TestDisputeReachesAMemberThatFailedEarlier(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]error{"balance": nil, "refusal": connect.NewError(connect.CodeNotFound, errors.New("no such record"))} {
+		var hasRecovered atomic.Bool
+		recovering := fakeNode{getAccount: func(context.Context) (uint64, error) {
+			if !hasRecovered.Load() {
+				return 0, errNoQuorum
+			}
+			return 7, nil
+		}}
+		lying := fakeNode{getAccount: func(context.Context) (uint64, error) {
+			if hasRecovered.Load() {
+				return 1, lie
+			}
+			return 7, nil
+		}}
+		ledger := newClient(t, recovering, lying, fakeNode{getAccount: func(context.Context) (uint64, error) { return 7, nil }})
+		for range 2 {
+			balance, err := ledger.GetBalance(t.Context(), client.PublicKey{})
+			require.NoError(t, err, name)
+			require.EqualValues(t, 7, balance, name)
+			hasRecovered.Store(true)
+		}
+	}
 }

@@ -17,7 +17,7 @@ and a load of 9 to 500 from other work, so no figure here measures speed.
 | P2, P8: one outage of any shape in three epochs, and a restart, cost an honest relay at most that time's pay | Held |
 | P3: a dropper is ejected within three epochs | One **regression**, fixed (find 8). Otherwise not checked |
 | P6: one history, and money is conserved | Held |
-| The ledger answers while a minority is down | Held, but **slowly** beside a silent member (find 5, open) |
+| The ledger answers while a minority is down | Held, but **slowly** beside a silent member (find 5, since fixed) |
 
 ## Runs
 
@@ -71,7 +71,7 @@ commands failed, nor on a ledger of one member. At a load of 450, the run of thr
    and only that gap reported its 900 messages. The guide now states it.
 3. **A partition of 9 s cost 1.35 s of pay,** where `withholding` expects 1.5 s. That favours the relay. [The earlier check](fault-check-rules-4.md) has the likely cause; neither code nor limit changed.
 4. **[The old publisher won after a restore](bugs/fixed/old-publisher-wins-after-restore.md).** Fixed by 5391ac64.
-5. **[A silent member delays each query](bugs/silent-member-delays-each-query.md). Open.**
+5. **[A silent member delayed each query](bugs/fixed/silent-member-delays-each-query.md).** Since fixed.
 6. **Last values vanished silently** when the relays restarted or moved one by one while no publisher ran: all 50, with no gap or warning. After fa1eae45 all 50 stay in both cases.
    [A restart of all at once](bugs/lost-last-values-are-no-gap.md) is **open**.
 7. **An exit among the last values repeats them all,** so `--latest --count 2` with a cursor file never advances. The guide now states it.
