@@ -69,7 +69,9 @@ commands failed, nor on a ledger of one member. At a load of 450, the run of thr
    under `--since`. 7 of 18 cases lost a message and exited with 0. After 4684e836 none did.
 2. **A recreated name always begins with a possible gap.** The first guess, that this is needless, was wrong: in one run a whole stream of that name opened and closed while the issuers were down,
    and only that gap reported its 900 messages. The guide now states it.
-3. **A partition of 9 s cost 1.35 s of pay,** where `withholding` expects 1.5 s. That favours the relay. [The earlier check](fault-check-rules-4.md) has the likely cause; neither code nor limit changed.
+3. **A partition of 9 s cost 1.35 s of pay,** where `withholding` expects 1.5 s. That favours the relay. [The earlier check](fault-check-rules-4.md) has the cause.
+   The check was wrong. In the subscriber's model, such a partition claims 4 to 5.7 s within an epoch, and 1.7 s if the epoch ends 5 to 7.5 s after its start: each epoch's claim ends with the last
+   unanswered dial, as P8 requires. The probes started at a random phase. They now start at two fixed ones, with the same bound, and a test of the model covers the other phases.
 4. **[The old publisher won after a restore](bugs/fixed/old-publisher-wins-after-restore.md).** Fixed by 5391ac64.
 5. **[A silent member delayed each query](bugs/fixed/silent-member-delays-each-query.md).** Since fixed.
 6. **Last values vanished silently** when the relays restarted or moved one by one while no publisher ran: all 50, with no gap or warning. After fa1eae45 all 50 stay in both cases.

@@ -47,7 +47,7 @@ type options struct {
 type run struct {
 	options
 	*cluster.Cluster
-	startTime time.Time
+	startTime, launchTime time.Time
 
 	// nodes holds the current members, and a clone while it runs.
 	nodes      atomic.Pointer[[]*ledgerNode]
