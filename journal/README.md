@@ -100,6 +100,7 @@ is the design on paper that preceded the code.
 | | [rules-versions](rules-versions.md) | One engine with a table, and old field numbers for old rules |
 | | [unobserved-time](unobserved-time.md) | A ledger outage is paid on the publisher's evidence |
 | | [paid-time](paid-time.md) | Pay as one function of the members' sightings and the publishers' reports |
+| | [sponsor-budget](sponsor-budget.md) | Each settlement refills deposits, up to a monthly limit |
 | | [live-state](live-state.md) | Ended records leave the state; the settlement reads arrays by row |
 | | [ledger-limits](ledger-limits.md) | A rising price for IDs, and abridged settlements |
 | | [beacon-trust](beacon-trust.md) | Proofs of possession, a handover, and the members' approval |

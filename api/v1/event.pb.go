@@ -121,6 +121,8 @@ const (
 	MovementKind_MOVEMENT_KIND_STAKE_RESTORATION MovementKind = 19
 	// Held pay that funds seat fees which the treasury cannot pay.
 	MovementKind_MOVEMENT_KIND_COURT_LEVY MovementKind = 100
+	// What a settlement adds to all of a sponsor's deposits under its budget.
+	MovementKind_MOVEMENT_KIND_BUDGET_FUNDING MovementKind = 101
 )
 
 // Enum value maps for MovementKind.
@@ -147,6 +149,7 @@ var (
 		18:  "MOVEMENT_KIND_DOWNTIME_DEDUCTION",
 		19:  "MOVEMENT_KIND_STAKE_RESTORATION",
 		100: "MOVEMENT_KIND_COURT_LEVY",
+		101: "MOVEMENT_KIND_BUDGET_FUNDING",
 	}
 	MovementKind_value = map[string]int32{
 		"MOVEMENT_KIND_UNSPECIFIED":          0,
@@ -170,6 +173,7 @@ var (
 		"MOVEMENT_KIND_DOWNTIME_DEDUCTION":   18,
 		"MOVEMENT_KIND_STAKE_RESTORATION":    19,
 		"MOVEMENT_KIND_COURT_LEVY":           100,
+		"MOVEMENT_KIND_BUDGET_FUNDING":       101,
 	}
 )
 
@@ -807,7 +811,7 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\x14HOLDING_KIND_DEPOSIT\x10\x05\x12\x19\n" +
 	"\x15HOLDING_KIND_TREASURY\x10\x06\x12\x17\n" +
 	"\x13HOLDING_KIND_BURNED\x10\a\x12\x1b\n" +
-	"\x17HOLDING_KIND_SETTLEMENT\x10\b*\x95\x05\n" +
+	"\x17HOLDING_KIND_SETTLEMENT\x10\b*\xb7\x05\n" +
 	"\fMovementKind\x12\x1d\n" +
 	"\x19MOVEMENT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12!\n" +
@@ -830,7 +834,8 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\x19MOVEMENT_KIND_FLAG_REWARD\x10\x11\x12$\n" +
 	" MOVEMENT_KIND_DOWNTIME_DEDUCTION\x10\x12\x12#\n" +
 	"\x1fMOVEMENT_KIND_STAKE_RESTORATION\x10\x13\x12\x1c\n" +
-	"\x18MOVEMENT_KIND_COURT_LEVY\x10dB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x18MOVEMENT_KIND_COURT_LEVY\x10d\x12 \n" +
+	"\x1cMOVEMENT_KIND_BUDGET_FUNDING\x10eB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_event_proto_rawDescOnce sync.Once

@@ -228,7 +228,9 @@ type Sponsor struct {
 	// Increases with each StoreReplacedSecrets.
 	ReplacedSecretsVersion uint64 `protobuf:"varint,10,opt,name=replaced_secrets_version,json=replacedSecretsVersion,proto3" json:"replaced_secrets_version,omitempty"`
 	// Oldest first. An expired one stays until the next RevokeAccounts.
-	Revocations   []*Revocation `protobuf:"bytes,80,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*Revocation `protobuf:"bytes,80,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Absent until the first SetBudget. Watches do not follow it.
+	Budget        *Budget `protobuf:"bytes,100,opt,name=budget,proto3" json:"budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,86 @@ func (x *Sponsor) GetRevocations() []*Revocation {
 	return nil
 }
 
+func (x *Sponsor) GetBudget() *Budget {
+	if x != nil {
+		return x.Budget
+	}
+	return nil
+}
+
+// Budget lets each settlement refill a sponsor's deposits from its balance.
+type Budget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bounds spent. 0 refills nothing.
+	MonthlyLimit uint64 `protobuf:"varint,1,opt,name=monthly_limit,json=monthlyLimit,proto3" json:"monthly_limit,omitempty"`
+	// How long a refilled deposit lasts after the settlement: 8 epochs to 365 days.
+	RunwayMs int64 `protobuf:"varint,2,opt,name=runway_ms,json=runwayMs,proto3" json:"runway_ms,omitempty"`
+	// The UTC calendar month of the last settlement, such as 202701.
+	Month uint32 `protobuf:"varint,3,opt,name=month,proto3" json:"month,omitempty"`
+	// The refills of that month, less the refunds.
+	Spent         uint64 `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Budget) Reset() {
+	*x = Budget{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Budget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Budget) ProtoMessage() {}
+
+func (x *Budget) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Budget.ProtoReflect.Descriptor instead.
+func (*Budget) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Budget) GetMonthlyLimit() uint64 {
+	if x != nil {
+		return x.MonthlyLimit
+	}
+	return 0
+}
+
+func (x *Budget) GetRunwayMs() int64 {
+	if x != nil {
+		return x.RunwayMs
+	}
+	return 0
+}
+
+func (x *Budget) GetMonth() uint32 {
+	if x != nil {
+		return x.Month
+	}
+	return 0
+}
+
+func (x *Budget) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
 // Revocation ends the access of one of a sponsor's subscriber accounts, without naming it.
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -355,7 +437,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	mi := &file_streamjury_v1_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +449,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	mi := &file_streamjury_v1_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +462,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Revocation) GetAccountHash() []byte {
@@ -426,7 +508,7 @@ type KeyEscrow struct {
 
 func (x *KeyEscrow) Reset() {
 	*x = KeyEscrow{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	mi := &file_streamjury_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +520,7 @@ func (x *KeyEscrow) String() string {
 func (*KeyEscrow) ProtoMessage() {}
 
 func (x *KeyEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	mi := &file_streamjury_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +533,7 @@ func (x *KeyEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyEscrow.ProtoReflect.Descriptor instead.
 func (*KeyEscrow) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyEscrow) GetSponsorId() uint32 {
@@ -487,7 +569,7 @@ type EscrowedKey struct {
 
 func (x *EscrowedKey) Reset() {
 	*x = EscrowedKey{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[3]
+	mi := &file_streamjury_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +581,7 @@ func (x *EscrowedKey) String() string {
 func (*EscrowedKey) ProtoMessage() {}
 
 func (x *EscrowedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[3]
+	mi := &file_streamjury_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +594,7 @@ func (x *EscrowedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EscrowedKey.ProtoReflect.Descriptor instead.
 func (*EscrowedKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EscrowedKey) GetServiceKey() []byte {
@@ -556,7 +638,7 @@ type SponsorServices struct {
 
 func (x *SponsorServices) Reset() {
 	*x = SponsorServices{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[4]
+	mi := &file_streamjury_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +650,7 @@ func (x *SponsorServices) String() string {
 func (*SponsorServices) ProtoMessage() {}
 
 func (x *SponsorServices) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[4]
+	mi := &file_streamjury_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +663,7 @@ func (x *SponsorServices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorServices.ProtoReflect.Descriptor instead.
 func (*SponsorServices) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SponsorServices) GetServiceKey() []byte {
@@ -668,7 +750,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[5]
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +762,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[5]
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +775,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Relay) GetId() uint32 {
@@ -886,7 +968,7 @@ type RelayEndpoint struct {
 
 func (x *RelayEndpoint) Reset() {
 	*x = RelayEndpoint{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +980,7 @@ func (x *RelayEndpoint) String() string {
 func (*RelayEndpoint) ProtoMessage() {}
 
 func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +993,7 @@ func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayEndpoint.ProtoReflect.Descriptor instead.
 func (*RelayEndpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayEndpoint) GetRelayId() uint32 {
@@ -973,7 +1055,7 @@ type StreamSettings struct {
 
 func (x *StreamSettings) Reset() {
 	*x = StreamSettings{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1067,7 @@ func (x *StreamSettings) String() string {
 func (*StreamSettings) ProtoMessage() {}
 
 func (x *StreamSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1080,7 @@ func (x *StreamSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSettings.ProtoReflect.Descriptor instead.
 func (*StreamSettings) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamSettings) GetName() string {
@@ -1116,7 +1198,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1210,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1223,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stream) GetId() uint32 {
@@ -1341,7 +1423,7 @@ type IssuerAudience struct {
 
 func (x *IssuerAudience) Reset() {
 	*x = IssuerAudience{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1435,7 @@ func (x *IssuerAudience) String() string {
 func (*IssuerAudience) ProtoMessage() {}
 
 func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1448,7 @@ func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerAudience.ProtoReflect.Descriptor instead.
 func (*IssuerAudience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IssuerAudience) GetIssuerIndex() uint32 {
@@ -1437,7 +1519,7 @@ type StreamStanding struct {
 
 func (x *StreamStanding) Reset() {
 	*x = StreamStanding{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1531,7 @@ func (x *StreamStanding) String() string {
 func (*StreamStanding) ProtoMessage() {}
 
 func (x *StreamStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1544,7 @@ func (x *StreamStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStanding.ProtoReflect.Descriptor instead.
 func (*StreamStanding) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamStanding) GetProblems() []StreamProblem {
@@ -1569,7 +1651,7 @@ type StreamRoute struct {
 
 func (x *StreamRoute) Reset() {
 	*x = StreamRoute{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1663,7 @@ func (x *StreamRoute) String() string {
 func (*StreamRoute) ProtoMessage() {}
 
 func (x *StreamRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1676,7 @@ func (x *StreamRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRoute.ProtoReflect.Descriptor instead.
 func (*StreamRoute) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamRoute) GetStreamId() uint32 {
@@ -1755,7 +1837,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1849,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1862,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyChange) GetTimeMs() int64 {
@@ -1812,7 +1894,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1906,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1919,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1891,7 +1973,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1985,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1998,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -2050,7 +2132,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2144,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2157,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -2257,7 +2339,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2351,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2364,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -2325,7 +2407,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2419,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2432,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -2444,7 +2526,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[18]
+	mi := &file_streamjury_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2538,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[18]
+	mi := &file_streamjury_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2551,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -2538,7 +2620,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[19]
+	mi := &file_streamjury_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2632,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[19]
+	mi := &file_streamjury_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2645,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -2640,7 +2722,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x18streamjury/v1/runs.proto\"\xf0\x03\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x18streamjury/v1/runs.proto\"\x9f\x04\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -2655,7 +2737,13 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14service_key_escrowed\x18\t \x01(\bR\x12serviceKeyEscrowed\x128\n" +
 	"\x18replaced_secrets_version\x18\n" +
 	" \x01(\x04R\x16replacedSecretsVersion\x12;\n" +
-	"\vrevocations\x18P \x03(\v2\x19.streamjury.v1.RevocationR\vrevocations\"\x9c\x01\n" +
+	"\vrevocations\x18P \x03(\v2\x19.streamjury.v1.RevocationR\vrevocations\x12-\n" +
+	"\x06budget\x18d \x01(\v2\x15.streamjury.v1.BudgetR\x06budget\"v\n" +
+	"\x06Budget\x12#\n" +
+	"\rmonthly_limit\x18\x01 \x01(\x04R\fmonthlyLimit\x12\x1b\n" +
+	"\trunway_ms\x18\x02 \x01(\x03R\brunwayMs\x12\x14\n" +
+	"\x05month\x18\x03 \x01(\rR\x05month\x12\x14\n" +
+	"\x05spent\x18\x04 \x01(\x04R\x05spent\"\x9c\x01\n" +
 	"\n" +
 	"Revocation\x12!\n" +
 	"\faccount_hash\x18\x01 \x01(\fR\vaccountHash\x12&\n" +
@@ -2934,64 +3022,66 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
 	(StreamProblem)(0),      // 2: streamjury.v1.StreamProblem
 	(*Sponsor)(nil),         // 3: streamjury.v1.Sponsor
-	(*Revocation)(nil),      // 4: streamjury.v1.Revocation
-	(*KeyEscrow)(nil),       // 5: streamjury.v1.KeyEscrow
-	(*EscrowedKey)(nil),     // 6: streamjury.v1.EscrowedKey
-	(*SponsorServices)(nil), // 7: streamjury.v1.SponsorServices
-	(*Relay)(nil),           // 8: streamjury.v1.Relay
-	(*RelayEndpoint)(nil),   // 9: streamjury.v1.RelayEndpoint
-	(*StreamSettings)(nil),  // 10: streamjury.v1.StreamSettings
-	(*Stream)(nil),          // 11: streamjury.v1.Stream
-	(*IssuerAudience)(nil),  // 12: streamjury.v1.IssuerAudience
-	(*StreamStanding)(nil),  // 13: streamjury.v1.StreamStanding
-	(*StreamRoute)(nil),     // 14: streamjury.v1.StreamRoute
-	(*KeyChange)(nil),       // 15: streamjury.v1.KeyChange
-	(*AuditTarget)(nil),     // 16: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 17: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 18: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 19: streamjury.v1.Period
-	(*Settlement)(nil),      // 20: streamjury.v1.Settlement
-	(*Payment)(nil),         // 21: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 22: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 23: streamjury.v1.RelayPenalties
-	(*FormerPublisher)(nil), // 24: streamjury.v1.FormerPublisher
-	(*Run)(nil),             // 25: streamjury.v1.Run
+	(*Budget)(nil),          // 4: streamjury.v1.Budget
+	(*Revocation)(nil),      // 5: streamjury.v1.Revocation
+	(*KeyEscrow)(nil),       // 6: streamjury.v1.KeyEscrow
+	(*EscrowedKey)(nil),     // 7: streamjury.v1.EscrowedKey
+	(*SponsorServices)(nil), // 8: streamjury.v1.SponsorServices
+	(*Relay)(nil),           // 9: streamjury.v1.Relay
+	(*RelayEndpoint)(nil),   // 10: streamjury.v1.RelayEndpoint
+	(*StreamSettings)(nil),  // 11: streamjury.v1.StreamSettings
+	(*Stream)(nil),          // 12: streamjury.v1.Stream
+	(*IssuerAudience)(nil),  // 13: streamjury.v1.IssuerAudience
+	(*StreamStanding)(nil),  // 14: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 15: streamjury.v1.StreamRoute
+	(*KeyChange)(nil),       // 16: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 17: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 18: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 19: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 20: streamjury.v1.Period
+	(*Settlement)(nil),      // 21: streamjury.v1.Settlement
+	(*Payment)(nil),         // 22: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 23: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 24: streamjury.v1.RelayPenalties
+	(*FormerPublisher)(nil), // 25: streamjury.v1.FormerPublisher
+	(*Run)(nil),             // 26: streamjury.v1.Run
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
-	7,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	15, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
-	4,  // 2: streamjury.v1.Sponsor.revocations:type_name -> streamjury.v1.Revocation
-	6,  // 3: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
-	0,  // 4: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	23, // 5: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	10, // 6: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
-	1,  // 7: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	13, // 8: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	15, // 9: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	12, // 10: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
-	14, // 11: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
-	2,  // 12: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	9,  // 13: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	15, // 14: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	24, // 15: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
-	25, // 16: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
-	9,  // 17: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	17, // 18: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	19, // 19: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	21, // 20: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	22, // 21: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	18, // 22: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
+	16, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	5,  // 2: streamjury.v1.Sponsor.revocations:type_name -> streamjury.v1.Revocation
+	4,  // 3: streamjury.v1.Sponsor.budget:type_name -> streamjury.v1.Budget
+	7,  // 4: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
+	0,  // 5: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
+	24, // 6: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	11, // 7: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	1,  // 8: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
+	14, // 9: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	16, // 10: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	13, // 11: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
+	15, // 12: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
+	2,  // 13: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	10, // 14: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	16, // 15: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	25, // 16: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
+	26, // 17: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
+	10, // 18: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	18, // 19: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	20, // 20: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	22, // 21: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	23, // 22: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	19, // 23: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -3007,7 +3097,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

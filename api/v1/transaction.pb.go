@@ -208,6 +208,7 @@ type TransactionBody struct {
 	//	*TransactionBody_UpdateRuns
 	//	*TransactionBody_RevokeAccounts
 	//	*TransactionBody_ChargeAuditBudget
+	//	*TransactionBody_SetBudget
 	Action        isTransactionBody_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -568,6 +569,15 @@ func (x *TransactionBody) GetChargeAuditBudget() *ChargeAuditBudget {
 	return nil
 }
 
+func (x *TransactionBody) GetSetBudget() *SetBudget {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_SetBudget); ok {
+			return x.SetBudget
+		}
+	}
+	return nil
+}
+
 type isTransactionBody_Action interface {
 	isTransactionBody_Action()
 }
@@ -704,6 +714,10 @@ type TransactionBody_ChargeAuditBudget struct {
 	ChargeAuditBudget *ChargeAuditBudget `protobuf:"bytes,90,opt,name=charge_audit_budget,json=chargeAuditBudget,proto3,oneof"`
 }
 
+type TransactionBody_SetBudget struct {
+	SetBudget *SetBudget `protobuf:"bytes,100,opt,name=set_budget,json=setBudget,proto3,oneof"`
+}
+
 func (*TransactionBody_Transfer) isTransactionBody_Action() {}
 
 func (*TransactionBody_LaunchNetwork) isTransactionBody_Action() {}
@@ -769,6 +783,8 @@ func (*TransactionBody_UpdateRuns) isTransactionBody_Action() {}
 func (*TransactionBody_RevokeAccounts) isTransactionBody_Action() {}
 
 func (*TransactionBody_ChargeAuditBudget) isTransactionBody_Action() {}
+
+func (*TransactionBody_SetBudget) isTransactionBody_Action() {}
 
 type Transfer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1371,6 +1387,59 @@ func (x *TopUpStream) GetAmount() uint64 {
 	return 0
 }
 
+// SetBudget needs rules 4 and the sponsor's own key. Its fields are those of Budget.
+type SetBudget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MonthlyLimit  uint64                 `protobuf:"varint,1,opt,name=monthly_limit,json=monthlyLimit,proto3" json:"monthly_limit,omitempty"`
+	RunwayMs      int64                  `protobuf:"varint,2,opt,name=runway_ms,json=runwayMs,proto3" json:"runway_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBudget) Reset() {
+	*x = SetBudget{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBudget) ProtoMessage() {}
+
+func (x *SetBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBudget.ProtoReflect.Descriptor instead.
+func (*SetBudget) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetBudget) GetMonthlyLimit() uint64 {
+	if x != nil {
+		return x.MonthlyLimit
+	}
+	return 0
+}
+
+func (x *SetBudget) GetRunwayMs() int64 {
+	if x != nil {
+		return x.RunwayMs
+	}
+	return 0
+}
+
 type CloseStream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
@@ -1380,7 +1449,7 @@ type CloseStream struct {
 
 func (x *CloseStream) Reset() {
 	*x = CloseStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1461,7 @@ func (x *CloseStream) String() string {
 func (*CloseStream) ProtoMessage() {}
 
 func (x *CloseStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1474,7 @@ func (x *CloseStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStream.ProtoReflect.Descriptor instead.
 func (*CloseStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseStream) GetStreamId() uint32 {
@@ -1425,7 +1494,7 @@ type CloseStreams struct {
 
 func (x *CloseStreams) Reset() {
 	*x = CloseStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1506,7 @@ func (x *CloseStreams) String() string {
 func (*CloseStreams) ProtoMessage() {}
 
 func (x *CloseStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1519,7 @@ func (x *CloseStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStreams.ProtoReflect.Descriptor instead.
 func (*CloseStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloseStreams) GetStreamIds() []uint32 {
@@ -1470,7 +1539,7 @@ type UpdateStreams struct {
 
 func (x *UpdateStreams) Reset() {
 	*x = UpdateStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1551,7 @@ func (x *UpdateStreams) String() string {
 func (*UpdateStreams) ProtoMessage() {}
 
 func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1564,7 @@ func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStreams.ProtoReflect.Descriptor instead.
 func (*UpdateStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateStreams) GetUpdates() []*StreamUpdate {
@@ -1523,7 +1592,7 @@ type StreamUpdate struct {
 
 func (x *StreamUpdate) Reset() {
 	*x = StreamUpdate{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1604,7 @@ func (x *StreamUpdate) String() string {
 func (*StreamUpdate) ProtoMessage() {}
 
 func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1617,7 @@ func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamUpdate.ProtoReflect.Descriptor instead.
 func (*StreamUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamUpdate) GetStreamId() uint32 {
@@ -1613,7 +1682,7 @@ type ReportService struct {
 
 func (x *ReportService) Reset() {
 	*x = ReportService{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1694,7 @@ func (x *ReportService) String() string {
 func (*ReportService) ProtoMessage() {}
 
 func (x *ReportService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1707,7 @@ func (x *ReportService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportService.ProtoReflect.Descriptor instead.
 func (*ReportService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportService) GetRecords() []*ServiceRecord {
@@ -1660,7 +1729,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1741,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1754,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServiceRecord) GetRelayId() uint32 {
@@ -1722,7 +1791,7 @@ type ReportPublishRates struct {
 
 func (x *ReportPublishRates) Reset() {
 	*x = ReportPublishRates{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1803,7 @@ func (x *ReportPublishRates) String() string {
 func (*ReportPublishRates) ProtoMessage() {}
 
 func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1816,7 @@ func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPublishRates.ProtoReflect.Descriptor instead.
 func (*ReportPublishRates) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportPublishRates) GetStreamIds() []uint32 {
@@ -1777,7 +1846,7 @@ type ReportAudiences struct {
 
 func (x *ReportAudiences) Reset() {
 	*x = ReportAudiences{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1858,7 @@ func (x *ReportAudiences) String() string {
 func (*ReportAudiences) ProtoMessage() {}
 
 func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1871,7 @@ func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAudiences.ProtoReflect.Descriptor instead.
 func (*ReportAudiences) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportAudiences) GetAudiences() []*Audience {
@@ -1836,7 +1905,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1917,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1930,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Audience) GetStreamId() uint32 {
@@ -1920,7 +1989,7 @@ type RevokeAccounts struct {
 
 func (x *RevokeAccounts) Reset() {
 	*x = RevokeAccounts{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2001,7 @@ func (x *RevokeAccounts) String() string {
 func (*RevokeAccounts) ProtoMessage() {}
 
 func (x *RevokeAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2014,7 @@ func (x *RevokeAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAccounts.ProtoReflect.Descriptor instead.
 func (*RevokeAccounts) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeAccounts) GetRevocations() []*Revocation {
@@ -1986,7 +2055,7 @@ type JoinRelay struct {
 
 func (x *JoinRelay) Reset() {
 	*x = JoinRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2067,7 @@ func (x *JoinRelay) String() string {
 func (*JoinRelay) ProtoMessage() {}
 
 func (x *JoinRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2080,7 @@ func (x *JoinRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRelay.ProtoReflect.Descriptor instead.
 func (*JoinRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JoinRelay) GetNodeKey() []byte {
@@ -2066,7 +2135,7 @@ type AddStake struct {
 
 func (x *AddStake) Reset() {
 	*x = AddStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2147,7 @@ func (x *AddStake) String() string {
 func (*AddStake) ProtoMessage() {}
 
 func (x *AddStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2160,7 @@ func (x *AddStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStake.ProtoReflect.Descriptor instead.
 func (*AddStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddStake) GetRelayId() uint32 {
@@ -2119,7 +2188,7 @@ type ReduceStake struct {
 
 func (x *ReduceStake) Reset() {
 	*x = ReduceStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2200,7 @@ func (x *ReduceStake) String() string {
 func (*ReduceStake) ProtoMessage() {}
 
 func (x *ReduceStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2213,7 @@ func (x *ReduceStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReduceStake.ProtoReflect.Descriptor instead.
 func (*ReduceStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReduceStake) GetRelayId() uint32 {
@@ -2174,7 +2243,7 @@ type ReplaceNodeKey struct {
 
 func (x *ReplaceNodeKey) Reset() {
 	*x = ReplaceNodeKey{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2255,7 @@ func (x *ReplaceNodeKey) String() string {
 func (*ReplaceNodeKey) ProtoMessage() {}
 
 func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2268,7 @@ func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeKey.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplaceNodeKey) GetRelayId() uint32 {
@@ -2240,7 +2309,7 @@ type UpdateRelay struct {
 
 func (x *UpdateRelay) Reset() {
 	*x = UpdateRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2321,7 @@ func (x *UpdateRelay) String() string {
 func (*UpdateRelay) ProtoMessage() {}
 
 func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2334,7 @@ func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRelay.ProtoReflect.Descriptor instead.
 func (*UpdateRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateRelay) GetRelayId() uint32 {
@@ -2328,7 +2397,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2409,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2422,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetMaintenance) GetRelayId() uint32 {
@@ -2379,7 +2448,7 @@ type LeaveRelay struct {
 
 func (x *LeaveRelay) Reset() {
 	*x = LeaveRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2460,7 @@ func (x *LeaveRelay) String() string {
 func (*LeaveRelay) ProtoMessage() {}
 
 func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2473,7 @@ func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRelay.ProtoReflect.Descriptor instead.
 func (*LeaveRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaveRelay) GetRelayId() uint32 {
@@ -2423,7 +2492,7 @@ type WithdrawStake struct {
 
 func (x *WithdrawStake) Reset() {
 	*x = WithdrawStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2504,7 @@ func (x *WithdrawStake) String() string {
 func (*WithdrawStake) ProtoMessage() {}
 
 func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2517,7 @@ func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawStake.ProtoReflect.Descriptor instead.
 func (*WithdrawStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawStake) GetRelayId() uint32 {
@@ -2472,7 +2541,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2553,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[31]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2566,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransactionResult) GetRejectionCode() RejectionCode {
@@ -2530,7 +2599,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf1\x13\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xac\x14\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -2573,7 +2642,9 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\vupdate_runs\x18< \x01(\v2\x19.streamjury.v1.UpdateRunsH\x00R\n" +
 	"updateRuns\x12H\n" +
 	"\x0frevoke_accounts\x18P \x01(\v2\x1d.streamjury.v1.RevokeAccountsH\x00R\x0erevokeAccounts\x12R\n" +
-	"\x13charge_audit_budget\x18Z \x01(\v2 .streamjury.v1.ChargeAuditBudgetH\x00R\x11chargeAuditBudgetB\b\n" +
+	"\x13charge_audit_budget\x18Z \x01(\v2 .streamjury.v1.ChargeAuditBudgetH\x00R\x11chargeAuditBudget\x129\n" +
+	"\n" +
+	"set_budget\x18d \x01(\v2\x18.streamjury.v1.SetBudgetH\x00R\tsetBudgetB\b\n" +
 	"\x06actionB\x15\n" +
 	"\x13_known_change_count\"t\n" +
 	"\bTransfer\x12#\n" +
@@ -2618,7 +2689,10 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x0e_expected_cost\"B\n" +
 	"\vTopUpStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"*\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"M\n" +
+	"\tSetBudget\x12#\n" +
+	"\rmonthly_limit\x18\x01 \x01(\x04R\fmonthlyLimit\x12\x1b\n" +
+	"\trunway_ms\x18\x02 \x01(\x03R\brunwayMs\"*\n" +
 	"\vCloseStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\"-\n" +
 	"\fCloseStreams\x12\x1d\n" +
@@ -2733,7 +2807,7 @@ func file_streamjury_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(RejectionCode)(0),            // 0: streamjury.v1.RejectionCode
 	(*Transaction)(nil),           // 1: streamjury.v1.Transaction
@@ -2749,37 +2823,38 @@ var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(*CreateStreams)(nil),         // 11: streamjury.v1.CreateStreams
 	(*StreamOrder)(nil),           // 12: streamjury.v1.StreamOrder
 	(*TopUpStream)(nil),           // 13: streamjury.v1.TopUpStream
-	(*CloseStream)(nil),           // 14: streamjury.v1.CloseStream
-	(*CloseStreams)(nil),          // 15: streamjury.v1.CloseStreams
-	(*UpdateStreams)(nil),         // 16: streamjury.v1.UpdateStreams
-	(*StreamUpdate)(nil),          // 17: streamjury.v1.StreamUpdate
-	(*ReportService)(nil),         // 18: streamjury.v1.ReportService
-	(*ServiceRecord)(nil),         // 19: streamjury.v1.ServiceRecord
-	(*ReportPublishRates)(nil),    // 20: streamjury.v1.ReportPublishRates
-	(*ReportAudiences)(nil),       // 21: streamjury.v1.ReportAudiences
-	(*Audience)(nil),              // 22: streamjury.v1.Audience
-	(*RevokeAccounts)(nil),        // 23: streamjury.v1.RevokeAccounts
-	(*JoinRelay)(nil),             // 24: streamjury.v1.JoinRelay
-	(*AddStake)(nil),              // 25: streamjury.v1.AddStake
-	(*ReduceStake)(nil),           // 26: streamjury.v1.ReduceStake
-	(*ReplaceNodeKey)(nil),        // 27: streamjury.v1.ReplaceNodeKey
-	(*UpdateRelay)(nil),           // 28: streamjury.v1.UpdateRelay
-	(*SetMaintenance)(nil),        // 29: streamjury.v1.SetMaintenance
-	(*LeaveRelay)(nil),            // 30: streamjury.v1.LeaveRelay
-	(*WithdrawStake)(nil),         // 31: streamjury.v1.WithdrawStake
-	(*TransactionResult)(nil),     // 32: streamjury.v1.TransactionResult
-	(*SponsorServices)(nil),       // 33: streamjury.v1.SponsorServices
-	(*FlagRelay)(nil),             // 34: streamjury.v1.FlagRelay
-	(*CastVote)(nil),              // 35: streamjury.v1.CastVote
-	(*SentinelRecord)(nil),        // 36: streamjury.v1.SentinelRecord
-	(*WithholdPay)(nil),           // 37: streamjury.v1.WithholdPay
-	(*ReportDeliveryQuality)(nil), // 38: streamjury.v1.ReportDeliveryQuality
-	(*UpdateRuns)(nil),            // 39: streamjury.v1.UpdateRuns
-	(*ChargeAuditBudget)(nil),     // 40: streamjury.v1.ChargeAuditBudget
-	(*LedgerMember)(nil),          // 41: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),        // 42: streamjury.v1.StreamSettings
-	(*Period)(nil),                // 43: streamjury.v1.Period
-	(*Revocation)(nil),            // 44: streamjury.v1.Revocation
+	(*SetBudget)(nil),             // 14: streamjury.v1.SetBudget
+	(*CloseStream)(nil),           // 15: streamjury.v1.CloseStream
+	(*CloseStreams)(nil),          // 16: streamjury.v1.CloseStreams
+	(*UpdateStreams)(nil),         // 17: streamjury.v1.UpdateStreams
+	(*StreamUpdate)(nil),          // 18: streamjury.v1.StreamUpdate
+	(*ReportService)(nil),         // 19: streamjury.v1.ReportService
+	(*ServiceRecord)(nil),         // 20: streamjury.v1.ServiceRecord
+	(*ReportPublishRates)(nil),    // 21: streamjury.v1.ReportPublishRates
+	(*ReportAudiences)(nil),       // 22: streamjury.v1.ReportAudiences
+	(*Audience)(nil),              // 23: streamjury.v1.Audience
+	(*RevokeAccounts)(nil),        // 24: streamjury.v1.RevokeAccounts
+	(*JoinRelay)(nil),             // 25: streamjury.v1.JoinRelay
+	(*AddStake)(nil),              // 26: streamjury.v1.AddStake
+	(*ReduceStake)(nil),           // 27: streamjury.v1.ReduceStake
+	(*ReplaceNodeKey)(nil),        // 28: streamjury.v1.ReplaceNodeKey
+	(*UpdateRelay)(nil),           // 29: streamjury.v1.UpdateRelay
+	(*SetMaintenance)(nil),        // 30: streamjury.v1.SetMaintenance
+	(*LeaveRelay)(nil),            // 31: streamjury.v1.LeaveRelay
+	(*WithdrawStake)(nil),         // 32: streamjury.v1.WithdrawStake
+	(*TransactionResult)(nil),     // 33: streamjury.v1.TransactionResult
+	(*SponsorServices)(nil),       // 34: streamjury.v1.SponsorServices
+	(*FlagRelay)(nil),             // 35: streamjury.v1.FlagRelay
+	(*CastVote)(nil),              // 36: streamjury.v1.CastVote
+	(*SentinelRecord)(nil),        // 37: streamjury.v1.SentinelRecord
+	(*WithholdPay)(nil),           // 38: streamjury.v1.WithholdPay
+	(*ReportDeliveryQuality)(nil), // 39: streamjury.v1.ReportDeliveryQuality
+	(*UpdateRuns)(nil),            // 40: streamjury.v1.UpdateRuns
+	(*ChargeAuditBudget)(nil),     // 41: streamjury.v1.ChargeAuditBudget
+	(*LedgerMember)(nil),          // 42: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 43: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 44: streamjury.v1.Period
+	(*Revocation)(nil),            // 45: streamjury.v1.Revocation
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
@@ -2788,47 +2863,48 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	8,  // 3: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
 	4,  // 4: streamjury.v1.TransactionBody.activate_rules:type_name -> streamjury.v1.ActivateRules
 	5,  // 5: streamjury.v1.TransactionBody.replace_admin_key:type_name -> streamjury.v1.ReplaceAdminKey
-	33, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
+	34, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
 	11, // 7: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
 	13, // 8: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
-	14, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
-	20, // 10: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
-	21, // 11: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
-	16, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
-	15, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
-	18, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
-	24, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
-	25, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
-	28, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
-	29, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
-	30, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
-	31, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
-	27, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
-	26, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
-	34, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
-	35, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
-	36, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
-	37, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
-	38, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	15, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
+	21, // 10: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
+	22, // 11: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
+	17, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
+	16, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
+	19, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
+	25, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
+	26, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
+	29, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
+	30, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
+	31, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
+	32, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
+	28, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
+	27, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
+	35, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
+	36, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
+	37, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
+	38, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
+	39, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
 	9,  // 28: streamjury.v1.TransactionBody.escrow_service_key:type_name -> streamjury.v1.EscrowServiceKey
 	10, // 29: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
-	39, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
-	23, // 31: streamjury.v1.TransactionBody.revoke_accounts:type_name -> streamjury.v1.RevokeAccounts
-	40, // 32: streamjury.v1.TransactionBody.charge_audit_budget:type_name -> streamjury.v1.ChargeAuditBudget
-	41, // 33: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	12, // 34: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	42, // 35: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	17, // 36: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	19, // 37: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	43, // 38: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	22, // 39: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	44, // 40: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
-	0,  // 41: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	40, // 30: streamjury.v1.TransactionBody.update_runs:type_name -> streamjury.v1.UpdateRuns
+	24, // 31: streamjury.v1.TransactionBody.revoke_accounts:type_name -> streamjury.v1.RevokeAccounts
+	41, // 32: streamjury.v1.TransactionBody.charge_audit_budget:type_name -> streamjury.v1.ChargeAuditBudget
+	14, // 33: streamjury.v1.TransactionBody.set_budget:type_name -> streamjury.v1.SetBudget
+	42, // 34: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	12, // 35: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	43, // 36: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	18, // 37: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	20, // 38: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	44, // 39: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	23, // 40: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	45, // 41: streamjury.v1.RevokeAccounts.revocations:type_name -> streamjury.v1.Revocation
+	0,  // 42: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2874,16 +2950,17 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_UpdateRuns)(nil),
 		(*TransactionBody_RevokeAccounts)(nil),
 		(*TransactionBody_ChargeAuditBudget)(nil),
+		(*TransactionBody_SetBudget)(nil),
 	}
 	file_streamjury_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
-	file_streamjury_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
+	file_streamjury_v1_transaction_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_transaction_proto_rawDesc), len(file_streamjury_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

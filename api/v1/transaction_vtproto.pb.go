@@ -378,6 +378,15 @@ func (m *TransactionBody_ChargeAuditBudget) CloneVT() isTransactionBody_Action {
 	return r
 }
 
+func (m *TransactionBody_SetBudget) CloneVT() isTransactionBody_Action {
+	if m == nil {
+		return (*TransactionBody_SetBudget)(nil)
+	}
+	r := new(TransactionBody_SetBudget)
+	r.SetBudget = m.SetBudget.CloneVT()
+	return r
+}
+
 func (m *Transfer) CloneVT() *Transfer {
 	if m == nil {
 		return (*Transfer)(nil)
@@ -619,6 +628,24 @@ func (m *TopUpStream) CloneVT() *TopUpStream {
 }
 
 func (m *TopUpStream) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SetBudget) CloneVT() *SetBudget {
+	if m == nil {
+		return (*SetBudget)(nil)
+	}
+	r := new(SetBudget)
+	r.MonthlyLimit = m.MonthlyLimit
+	r.RunwayMs = m.RunwayMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SetBudget) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1962,6 +1989,31 @@ func (this *TransactionBody_ChargeAuditBudget) EqualVT(thatIface isTransactionBo
 	return true
 }
 
+func (this *TransactionBody_SetBudget) EqualVT(thatIface isTransactionBody_Action) bool {
+	that, ok := thatIface.(*TransactionBody_SetBudget)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetBudget, that.SetBudget; p != q {
+		if p == nil {
+			p = &SetBudget{}
+		}
+		if q == nil {
+			q = &SetBudget{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Transfer) EqualVT(that *Transfer) bool {
 	if this == that {
 		return true
@@ -2222,6 +2274,28 @@ func (this *TopUpStream) EqualVT(that *TopUpStream) bool {
 
 func (this *TopUpStream) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*TopUpStream)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SetBudget) EqualVT(that *SetBudget) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.MonthlyLimit != that.MonthlyLimit {
+		return false
+	}
+	if this.RunwayMs != that.RunwayMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SetBudget) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SetBudget)
 	if !ok {
 		return false
 	}
@@ -3585,6 +3659,27 @@ func (m *TransactionBody_ChargeAuditBudget) MarshalToSizedBufferVT(dAtA []byte) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *TransactionBody_SetBudget) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransactionBody_SetBudget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetBudget != nil {
+		size, err := m.SetBudget.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Transfer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4104,6 +4199,49 @@ func (m *TopUpStream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.StreamId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SetBudget) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SetBudget) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SetBudget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunwayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunwayMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.MonthlyLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonthlyLimit))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -5634,6 +5772,18 @@ func (m *TransactionBody_ChargeAuditBudget) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *TransactionBody_SetBudget) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetBudget != nil {
+		l = m.SetBudget.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Transfer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5824,6 +5974,22 @@ func (m *TopUpStream) SizeVT() (n int) {
 	}
 	if m.Amount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SetBudget) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MonthlyLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MonthlyLimit))
+	}
+	if m.RunwayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunwayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7842,6 +8008,47 @@ func (m *TransactionBody) UnmarshalVT(dAtA []byte) error {
 				m.Action = &TransactionBody_ChargeAuditBudget{ChargeAuditBudget: v}
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBudget", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*TransactionBody_SetBudget); ok {
+				if err := oneof.SetBudget.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetBudget{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &TransactionBody_SetBudget{SetBudget: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9019,6 +9226,95 @@ func (m *TopUpStream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Amount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SetBudget) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SetBudget: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SetBudget: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonthlyLimit", wireType)
+			}
+			m.MonthlyLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MonthlyLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunwayMs", wireType)
+			}
+			m.RunwayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunwayMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,6 +22,7 @@ type sponsorCommands struct {
 	Token          sponsorTokenCommand          `cmd:"" help:"Print a subscriber token, as the sponsor's login system would issue it."`
 	Revoke         sponsorRevokeCommand         `cmd:"" help:"End the subscriptions of subscriber accounts, and deny their tokens."`
 	ReplaceSecrets sponsorReplaceSecretsCommand `cmd:"" help:"Replace a leaked token secret together with the service key, which ends every ticket that it has admitted."`
+	Budget         sponsorBudgetCommands        `cmd:"" help:"Keep the streams funded while the sponsor's key is offline."`
 	Statement      sponsorStatementCommand      `cmd:"" help:"List what each stream paid in each epoch."`
 	List           sponsorListCommand           `cmd:"" help:"List the admitted sponsors."`
 }

@@ -116,7 +116,7 @@ func (s *source) HandleUpdate(update *apiv1.WatchUpdate, isTrusted bool) {
 // addUpdate shares each route that other has too, which halves the memory and makes most comparisons those of pointers.
 func (s *source) addUpdate(update *apiv1.WatchUpdate, other *source) {
 	for _, sponsor := range update.Sponsors {
-		sponsor.IssuerHeartbeatsMs = nil // No watch follows it, so its value depends on when the member sent the record.
+		sponsor.IssuerHeartbeatsMs, sponsor.Budget = nil, nil // No watch follows them, so their values depend on when the member sent the record.
 	}
 	for index, route := range update.Routes {
 		if other.latest != nil && route.EqualVT(other.latest.Routes[protocol.StreamID(route.GetStreamId())]) {

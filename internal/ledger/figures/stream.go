@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// LowRunwayEpochs is the runway below which a stream needs a top-up: an hour at the default epoch length.
-	LowRunwayEpochs = 6
+	// LowRunwayEpochs is the runway below which a stream needs a top-up.
+	LowRunwayEpochs = state.LowRunwayEpochs
 	// maxRunwayMs is 100 years, which fits a time.Duration.
 	maxRunwayMs = 100 * 365 * 24 * 3600 * 1000
 )

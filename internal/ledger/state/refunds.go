@@ -28,6 +28,9 @@ func (s *State) refundAmount(closed *stream, amount uint64) {
 	s.creditAccount(owner.Key, amount)
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_REFUND, amount, newDepositHolding(owner, record.Id), newBalanceHolding(owner.Key))
 	record.Refund, record.Deposit = record.Refund+amount, record.Deposit-amount
+	if owner.Budget != nil {
+		owner.Budget.Spent = subtractSaturating(owner.Budget.Spent, amount)
+	}
 }
 
 // computeMaxPay exceeds the exact pay for servedMs at price. Charges carry their rounding error, so a sum of results covers

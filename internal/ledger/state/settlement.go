@@ -65,6 +65,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		relayRows:         make([]int32, 0, s.totals.positionCount*9/8),
 		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
+	s.fundBudgets()
 	measureService := s.pay.MeasureEpoch()
 	for index, r := range s.relays.elements {
 		builder.accounts[index+1] = relayAccount{roundingLoss: r.RoundingLoss, isSlashed: r.Slashed, isPresent: !r.Record.Absent}

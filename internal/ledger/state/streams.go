@@ -33,11 +33,15 @@ func (t *stream) isLive() bool { return t.Record.Status != apiv1.StreamStatus_ST
 
 // addFunding takes an amount that the caller has debited from the sponsor's account.
 func (s *State) addFunding(funded *stream, amount uint64) {
-	record, owner := funded.Record, lookUp(s.sponsors, funded.Record.SponsorId)
-	record.Deposit += amount
+	owner := lookUp(s.sponsors, funded.Record.SponsorId)
+	s.addDeposit(funded, amount)
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_FUNDING, amount, newBalanceHolding(owner.Key), newDepositHolding(owner, funded.Record.Id))
+}
+
+func (s *State) addDeposit(funded *stream, amount uint64) {
+	funded.Record.Deposit += amount
+	funded.Record.TotalFunded = addSaturating(funded.Record.TotalFunded, amount)
 	s.updatePositionLoad(funded)
-	record.TotalFunded = addSaturating(record.TotalFunded, amount)
-	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_FUNDING, amount, newBalanceHolding(owner.Key), newDepositHolding(owner, record.Id))
 }
 
 func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stream {

@@ -116,6 +116,8 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return s.createStreams(signer, action.CreateStreams.GetStreams())
 	case *apiv1.TransactionBody_TopUpStream:
 		return nil, s.topUpStream(signer, action.TopUpStream)
+	case *apiv1.TransactionBody_SetBudget:
+		return nil, s.setBudget(signer, action.SetBudget)
 	case *apiv1.TransactionBody_CloseStream:
 		return nil, s.closeStream(signer, action.CloseStream)
 	case *apiv1.TransactionBody_CloseStreams:

@@ -36,7 +36,7 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	for _, name := range []string{
-		"acknowledgement", "read", "settlement", "exhausted deposit", "repeated transaction", "round", "ejection", "election",
+		"acknowledgement", "read", "settlement", "exhausted deposit", "budget funding", "exhausted budget", "repeated transaction", "round", "ejection", "election",
 		"kill", "power loss on all nodes", "disk wiped", "disk rolled back", "disk corrupted", "torn write",
 		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "transfer interrupted", "key rotation completed",
 		"restore", "lossless restore", "start on an abandoned lineage", "clone", "process superseded", "latent damage",

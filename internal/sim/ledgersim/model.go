@@ -127,13 +127,17 @@ func (m *model) checkApplied(entry machine.Entry, applied machine.Applied) {
 		m.checkBeaconEntry(entry.Message)
 	}
 	m.checkWatchedRecords(applied.Changes, applied.Events)
+	hasSettlement := slices.ContainsFunc(applied.Events, func(event *apiv1.Event) bool { return event.GetEpochSettled() != nil })
+	if hasSettlement {
+		m.checkBudget(applied.Events)
+	}
 	for _, event := range applied.Events {
 		if settlement := event.GetEpochSettled(); settlement != nil {
 			m.checkSettlement(settlement)
 		}
 		m.checkCourtEvent(event)
 	}
-	if slices.ContainsFunc(applied.Events, func(event *apiv1.Event) bool { return event.GetEpochSettled() != nil }) {
+	if hasSettlement {
 		m.checkBalances()
 	}
 }

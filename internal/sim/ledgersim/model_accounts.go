@@ -16,6 +16,7 @@ type accountModel struct {
 	streams      map[uint32]*streamAccount
 	paidByRelay  map[uint32]uint64
 	settledEpoch uint64
+	budget       budgetModel
 }
 
 type streamAccount struct{ payPerEpoch, offered, funded, charged uint64 }
@@ -77,6 +78,8 @@ func (m *model) checkTransaction(signer identity.PublicKey, body *apiv1.Transact
 		}
 	case *apiv1.TransactionBody_TopUpStream:
 		a.streams[action.TopUpStream.StreamId].funded += action.TopUpStream.Amount
+	case *apiv1.TransactionBody_SetBudget:
+		a.budget.terms = action.SetBudget
 	}
 	return true
 }

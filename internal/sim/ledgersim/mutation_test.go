@@ -124,6 +124,14 @@ var mutations = []mutation{
 		"s.payRelay(r, amount)\n", "s.payRelay(r, amount); s.payRelay(r, amount)\n", "payment",
 	},
 	{
+		"budget forgets its spending", "state/budget.go",
+		", Spent: owner.Budget.GetSpent()}", "}", "budget",
+	},
+	{
+		"budget omits the epoch's charge", "state/budget.go",
+		"epochMs+uint64(owner.Budget.RunwayMs)", "uint64(owner.Budget.RunwayMs)", "budget",
+	},
+	{
 		"retried transaction is applied again", "state/transactions.go",
 		"s.requests.find(key); exists {", "s.requests.find(key); exists && body.GetTransfer() == nil {",
 		"idempotence|balance",

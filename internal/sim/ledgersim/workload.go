@@ -167,6 +167,8 @@ func (l *workload) topUpStream() {
 	}}
 	if l.world.drawChance(0.01) {
 		body.Action = &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: streamID}}
+	} else if l.getState().GetRulesVersion() >= state.BudgetRulesVersion && l.world.drawChance(0.05) {
+		body = transaction.NewBody(&apiv1.SetBudget{MonthlyLimit: random.Uint64N(60_000), RunwayMs: (8 + random.Int64N(4)) * epochLength.Milliseconds()})
 	}
 	l.submit(l.sponsor, body, nil)
 }

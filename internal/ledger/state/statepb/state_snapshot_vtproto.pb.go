@@ -184,6 +184,7 @@ func (m *SponsorChangeNumbers) CloneVT() *SponsorChangeNumbers {
 	r.Admission = m.Admission
 	r.Services = m.Services
 	r.RemovedClosure = m.RemovedClosure
+	r.Budget = m.Budget
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1370,6 +1371,9 @@ func (this *SponsorChangeNumbers) EqualVT(that *SponsorChangeNumbers) bool {
 		return false
 	}
 	if this.RemovedClosure != that.RemovedClosure {
+		return false
+	}
+	if this.Budget != that.Budget {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3328,6 +3332,13 @@ func (m *SponsorChangeNumbers) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Budget != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Budget))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RemovedClosure != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedClosure))
@@ -5918,6 +5929,9 @@ func (m *SponsorChangeNumbers) SizeVT() (n int) {
 	if m.RemovedClosure != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedClosure))
 	}
+	if m.Budget != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Budget))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8136,6 +8150,25 @@ func (m *SponsorChangeNumbers) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovedClosure |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
+			}
+			m.Budget = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Budget |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -167,6 +167,9 @@ func (w *Workload) damageMessage(message protoreflect.Message) {
 			usedFields = append(usedFields, fields.Get(index))
 		}
 	}
+	if len(usedFields) == 0 { // The message is of rules 4.
+		usedFields = append(usedFields, fields.Get(w.random.IntN(fields.Len())))
+	}
 	field := usedFields[w.random.IntN(len(usedFields))]
 	switch {
 	case w.isOneIn(3):

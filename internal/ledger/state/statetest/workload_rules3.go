@@ -11,7 +11,15 @@ import (
 // AddRules3Steps adds the transactions and fields that rules 3 introduced, and damages those too. Earlier rules refuse or ignore them.
 func (w *Workload) AddRules3Steps() {
 	w.usesRules3Fields = true
-	w.Steps = append(w.Steps, w.escrowKeys, w.withholdOutageParts, w.reportStoppedPublisher, w.reportDeliveryQuality)
+	w.Steps = append(w.Steps, w.escrowKeys, w.withholdOutageParts, w.reportStoppedPublisher, w.reportDeliveryQuality, w.setBudget)
+}
+
+// setBudget is of rules 4.
+func (w *Workload) setBudget() {
+	w.submitAction(w.pickSponsor().Key, &apiv1.SetBudget{
+		MonthlyLimit: pickOne(w, 0, w.random.Uint64N(1_000_000), math.MaxUint64),
+		RunwayMs:     w.random.Int64N(30 * w.ledger.GetState().GetParameters().GetEpochMs()),
+	})
 }
 
 func (w *Workload) escrowKeys() {
