@@ -91,7 +91,9 @@ func (c *rules4) noteQueued(waiting *apiv1.Case) {
 	case hint != nil && tally.countDowntime() > tally.Guilty:
 		waiting.SamplingHint = hint
 	case !isJury(panel): // An earlier screening may have seen only a restart.
-		waiting.SamplingHint = nil
+		if waiting.SamplingHint = nil; tally.Guilty >= tally.countDowntime() {
+			waiting.Charge = apiv1.Charge_CHARGE_DROPPING
+		}
 	}
 }
 
