@@ -20,7 +20,7 @@ func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {
 	run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventPartition || event.IntervalS > 0 })
 	run.Droppers = setVariant(newDroppers(scenario.StrategyRandom, 0.12, scenario.SelectAny, 10), scenario.VariantSkip)
 	run.Droppers[0].StartMinS, run.Droppers[0].StartMaxS = 90, 100
-	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: 1, ModelsPartitions: true})
+	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: 1})
 	require.NoError(t, err)
 
 	window := adversary.PromiseEpochCount * run.Run.EpochS.Duration()

@@ -124,9 +124,13 @@ func TestRunRejectsWhatItCannotDo(t *testing.T) {
 	_, err = Run(ctx, Config{Scenario: config, RunCount: 1})
 	require.ErrorIs(t, err, context.Canceled)
 
-	config.Events = []scenario.Event{{Kind: scenario.EventPartition}}
-	_, err = Run(t.Context(), Config{Scenario: config, RunCount: 1})
-	require.ErrorContains(t, err, `event[0].kind is "partition"`)
+	config.Events = []scenario.Event{{Kind: scenario.EventLedgerCrash}}
+	_, err = world.Run(t.Context(), world.Config{Scenario: config})
+	require.ErrorContains(t, err, `does not model ["ledger_crash"]`)
+	var progress strings.Builder
+	_, err = Run(t.Context(), Config{Scenario: config, RunCount: 1, Progress: &progress})
+	require.NoError(t, err)
+	require.Contains(t, progress.String(), "virtual time omits: ledger_crash\n")
 }
 
 func TestEveryWorkloadHasFullScale(t *testing.T) {

@@ -39,7 +39,7 @@ func (w *world) schedulePartitions() {
 
 func (w *world) setMinorityDown(isDown bool) {
 	for _, member := range w.relaysByID[1:] {
-		if w.isInMinority(member.Index) && member.isDown != isDown {
+		if w.isInMinority(member.Index) {
 			w.setDown(member, isDown)
 		}
 	}

@@ -33,8 +33,6 @@ type Config struct {
 	OutageRelayCount int
 	// EndsAtLastEjection ends the run once every dropper is ejected. Up to then it is the same run.
 	EndsAtLastEjection bool
-	// ModelsPartitions accepts partition events. Their model covers audit traffic and verdicts on the majority side, but not pay.
-	ModelsPartitions bool
 }
 
 type world struct {
@@ -78,8 +76,8 @@ type world struct {
 
 // Run runs config to its end, or until ctx ends.
 func Run(ctx context.Context, config Config) (*Result, error) {
-	if err := checkScenario(config.Scenario, config.ModelsPartitions); err != nil {
-		return nil, err
+	if omitted := RemoveUnmodelledFaults(new(*config.Scenario)); len(omitted) > 0 {
+		return nil, fmt.Errorf("virtual time does not model %q", omitted)
 	}
 	seed := workload.Seed(config.Seed).DeriveNamed("world")
 	w := &world{
@@ -99,6 +97,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	w.joinAudiences()
 	w.startRelays()
 	w.schedulePartitions()
+	w.scheduleRelayOutages()
 	w.startCartel()
 	w.startIssuer()
 	w.startAuditors()
@@ -126,22 +125,6 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	w.completeResult()
 	return w.result, nil
-}
-
-// checkScenario rejects what the model cannot apply.
-func checkScenario(config *scenario.Scenario, modelsPartitions bool) error {
-	for index, event := range config.Events {
-		if event.Kind != scenario.EventRateChange && (event.Kind != scenario.EventPartition || !modelsPartitions) {
-			return fmt.Errorf("event[%d].kind is %q; virtual time applies only %q", index, event.Kind, scenario.EventRateChange)
-		}
-	}
-	if config.Cartel.ForgeriesPerMin > 0 {
-		return fmt.Errorf("cartel.forgeries_per_min is %g; virtual time checks no signatures", config.Cartel.ForgeriesPerMin)
-	}
-	if config.Cartel.FloodsTargets {
-		return fmt.Errorf("cartel.floods_targets is %t; virtual time has no limits of capacity", config.Cartel.FloodsTargets)
-	}
-	return nil
 }
 
 func (w *world) recordFailure(err error) {
