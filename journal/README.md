@@ -32,6 +32,7 @@ is the design on paper that preceded the code.
 | | [last values](last-values.md) | A suffix of the stream holds them, and every signed frame says where it starts |
 | | [payload-keys](payload-keys.md) | A secret from the publisher key and the service key |
 | | [tickets-version-2](tickets-version-2.md) | Tickets that show nothing about their holder; limits, keys and withholding |
+| | [audit-keys](audit-keys.md) | Each auditor has its own keys for a target, and relays have room for all of them |
 | | [limited-tickets](limited-tickets.md) | A batch limit in every first ticket bounds what an audit ticket costs |
 | | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
 | | [relay-admission](relay-admission.md) | A fair share of each resource |

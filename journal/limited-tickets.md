@@ -37,7 +37,7 @@ Wrong guesses:
   whether another ticket follows. Only the publisher's signed batch numbers count.
 - Closing at the limit is simpler than pausing, but fails every subscriber that gets 24 batches within one round trip.
 - A refused auditor used to reuse a ticket. It cannot know how much of the limit was in flight at the close, and would take the pause
-  for silence. It now reuses the key, and the cap for each target counts keys.
+  for silence. [No key serves twice](audit-keys.md) now.
 
 The cost is four signatures and about 500 bytes in a first grant, four `Renew` frames, and on a fast stream a pause of up to one round trip
 at each.

@@ -54,7 +54,7 @@ Two cheaper proofs were not built, because a dropper evades each by drawing its 
 - Sizing juries by the pool's level, in place of the number of cases, gave 106 of 120 against 116.
 - A larger first stage for reports of skips (32 messages, from 20) gave 111 of 144 against 106, which is noise.
 - **That 120 samples an epoch suffice for the claims.** With 40 s epochs, droppers that serve jurors then kept too much pay: 13 of 33 had their outcome. Up to 600, by the budget's level, gives 26 of 43.
-  That was the last change, and the figures in the guarantees precede it. So does the use of the real issuer in the trials, which [limits a jury's keys](bugs/juries-run-out-of-keys.md).
+  That was the last change, and the figures in the guarantees precede it. So does the use of the real issuer in the trials, which [limits a jury's keys](bugs/fixed/juries-run-out-of-keys.md).
 - **That every seat can pause for an announced restart.** A false one then stopped the proofs of skips too, and a dropper of a fast stream stayed in 20 of 32 seeds. Only seats that count misses pause.
 - **That a steady rapid rate would lower the headline.** At full scale its p99 stayed at 261 s. The slowest droppers were sampled at the full rate throughout, and three of the four are among the busiest relays. We did not find the cause.
 

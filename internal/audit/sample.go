@@ -355,10 +355,6 @@ func (s *Sample) getLoss(class faultClass) float64 {
 func (s *Sample) getDowntimeLoss() float64 { return s.getLoss(classDeclared) + s.getLoss(classPath) }
 func (s *Sample) hasLoss() bool            { return s.getLoss(classRelay)+s.getDowntimeLoss() > 0 }
 
-// MayRepeatKey reports whether a later sample may use the subscriber key of this ended one. An honest relay's allowed loss
-// may all fall on one key, so a key that has lost a message must not supply a second miss.
-func (s *Sample) MayRepeatKey() bool { return !s.hasLoss() }
-
 // isConclusive is false when neither the relay nor a control served the sample.
 func (s *Sample) isConclusive() bool { return s.hasLoss() || !s.servedAt.IsZero() }
 

@@ -29,12 +29,6 @@ func TestSampleCountsSkipsAndItsOwnCost(t *testing.T) {
 	require.InDelta(t, exchangeMessages+7, sample.meter.sentCount, 0.1)
 }
 
-func TestOnlyAKeyWithoutLossServesAgain(t *testing.T) {
-	require.True(t, relayScript{acceptDial, func(protocol.RelayID, int) bool { return true }}.runSample(t).MayRepeatKey())
-	require.False(t, relayScript{acceptDial, func(_ protocol.RelayID, index int) bool { return index != 3 }}.runSample(t).MayRepeatKey(), "a skip")
-	require.False(t, relayScript{acceptDial, isControlDelivery}.runSample(t).MayRepeatKey(), "silence")
-}
-
 func TestRefusalCountsOnlyWhileAControlServes(t *testing.T) {
 	require.False(t, relayScript{refuseDial, isControlDelivery}.runSample(t).isConclusive())
 

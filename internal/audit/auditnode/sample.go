@@ -42,11 +42,6 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	held := sample.Ticket.Credential.(*credential)
-	defer func() {
-		if sample.MayRepeatKey() {
-			a.tickets.returnCredential(held)
-		}
-	}()
 	a.meter.samples.Inc()
 	a.meter.runningSamples.Inc()
 	defer a.meter.runningSamples.Dec()

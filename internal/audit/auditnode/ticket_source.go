@@ -21,15 +21,12 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
-// maxUsedCredentials bounds the memory of used tickets, at about 1 KB each.
-const maxUsedCredentials = 512
-
 // TicketIssuer answers a request for audit tickets in the caller's process.
 type TicketIssuer func(context.Context, *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error)
 
 // credential is the audit.Ticket.Credential of this driver.
 type credential struct {
-	use        credentialUse
+	streamID   uint32
 	isBackup   bool
 	batchCount uint32
 	key        identity.PrivateKey
@@ -41,20 +38,12 @@ type credential struct {
 	route *apiv1.StreamRoute
 }
 
-type credentialUse struct {
-	target protocol.RelayID
-	stream protocol.StreamID
-}
-
 // ticketSource gets audit tickets from issuers. It is safe for concurrent use.
 type ticketSource struct {
 	auditor *auditor
 	issuers *issuerclient.Pool
 	// localIssuer, when set, replaces the issuers.
 	localIssuer TicketIssuer
-	// used holds the credentials of samples that ended without loss. A key serves again when the target's limit of audit keys is
-	// reached, which a cartel can arrange: the target then recognizes the auditor, but cannot stop it.
-	used *lru.Cache[*credential, struct{}]
 	// substitutes holds, for an issuer that has failed, the one that was asked in its place.
 	substitutes *lru.Cache[issuerclient.Issuer, substituteIssuer]
 }
@@ -65,17 +54,15 @@ type substituteIssuer struct {
 }
 
 func newTicketSource(auditor *auditor) *ticketSource {
-	used, _ := lru.New[*credential, struct{}](maxUsedCredentials) // It fails only for a size below 1.
-	substitutes, _ := lru.New[issuerclient.Issuer, substituteIssuer](maxSentinelCount)
-	return &ticketSource{auditor: auditor, used: used, substitutes: substitutes, issuers: issuerclient.NewPool(auditor.meter.newCountingDial(auditor.Dial, kindTicketRequest), auditor.certificate)}
+	substitutes, _ := lru.New[issuerclient.Issuer, substituteIssuer](maxSentinelCount) // It fails only for a size below 1.
+	return &ticketSource{auditor: auditor, substitutes: substitutes, issuers: issuerclient.NewPool(auditor.meter.newCountingDial(auditor.Dial, kindTicketRequest), auditor.certificate)}
 }
 
 func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTickets) []audit.Ticket {
 	credentials := make([]*credential, len(fetch.Orders))
 	credentialsBySponsor, streamsBySponsor := map[uint32][]*credential{}, map[uint32]*apiv1.AuditStream{}
 	for index, order := range fetch.Orders {
-		use := credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId())}
-		credentials[index] = &credential{use: use, key: identity.GenerateKey(), isBackup: order.IsBackup, batchCount: order.GetBatchCount()}
+		credentials[index] = &credential{streamID: order.Stream.GetStreamId(), key: identity.GenerateKey(), isBackup: order.IsBackup, batchCount: order.GetBatchCount()}
 		if s.isSponsor(order.Stream) {
 			credentials[index].batchCount = math.MaxUint32
 		}
@@ -84,11 +71,7 @@ func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTicket
 	}
 	var requests sync.WaitGroup
 	for sponsor, unsigned := range credentialsBySponsor {
-		requests.Go(func() {
-			if reused := s.reuseKeys(s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], unsigned)); len(reused) > 0 {
-				s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], reused)
-			}
-		})
+		requests.Go(func() { s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], unsigned) })
 	}
 	requests.Wait()
 	tickets := make([]audit.Ticket, len(credentials))
@@ -109,18 +92,18 @@ func (s *ticketSource) isSponsor(stream *apiv1.AuditStream) bool {
 	return bytes.Equal(stream.GetServiceKey(), s.auditor.Key.Public().Bytes())
 }
 
-// fillCredentials gives tickets and a route to the credentials, which belong to the sponsor of stream. It returns those
-// that the issuer refused.
-func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTickets, stream *apiv1.AuditStream, credentials []*credential) (refused []*credential) {
+// fillCredentials gives tickets and a route to the credentials, which belong to the sponsor of stream. Those that
+// the issuer refuses get no tickets.
+func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTickets, stream *apiv1.AuditStream, credentials []*credential) {
 	request := &apiv1.IssueAuditTicketsRequest{RelayId: uint32(fetch.Relay), CaseId: uint64(fetch.Case)}
 	var groups [][]*credential // Parallel to request.Orders.
 	for _, unsigned := range credentials {
 		index := slices.IndexFunc(groups, func(group []*credential) bool {
-			return group[0].use == unsigned.use && group[0].isBackup == unsigned.isBackup && group[0].batchCount == unsigned.batchCount
+			return group[0].streamID == unsigned.streamID && group[0].isBackup == unsigned.isBackup && group[0].batchCount == unsigned.batchCount
 		})
 		if index < 0 {
 			index, groups = len(groups), append(groups, nil)
-			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: uint32(unsigned.use.stream), Backup: unsigned.isBackup, BatchCount: unsigned.batchCount})
+			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: unsigned.streamID, Backup: unsigned.isBackup, BatchCount: unsigned.batchCount})
 		}
 		groups[index] = append(groups[index], unsigned)
 		request.Orders[index].SubscriberKeys = append(request.Orders[index].SubscriberKeys, unsigned.key.Public().Bytes())
@@ -128,7 +111,7 @@ func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTic
 	response, err := s.requestTickets(ctx, stream, request)
 	if err != nil || len(response.GetBatches()) != len(groups) {
 		s.auditor.Logger.Debug("no audit tickets", "sponsor_id", stream.GetSponsorId(), "relay_id", fetch.Relay, "error", err)
-		return nil
+		return
 	}
 	for groupIndex, batch := range response.GetBatches() {
 		for _, unsigned := range groups[groupIndex] {
@@ -137,12 +120,9 @@ func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTic
 					unsigned.tickets = append(unsigned.tickets, issued)
 				}
 			}
-			if unsigned.route = batch.GetRoute(); unsigned.route != nil && len(unsigned.tickets) == 0 {
-				refused = append(refused, unsigned)
-			}
+			unsigned.route = batch.GetRoute()
 		}
 	}
-	return refused
 }
 
 // requestTickets asks the issuer of stream, and then one of the sponsor's others.
@@ -189,18 +169,3 @@ func (s *ticketSource) callWithFailover(home issuerclient.Issuer, listIssuers fu
 	s.substitutes.Add(home, substitute)
 	return callIssuer(substitute.address)
 }
-
-// reuseKeys returns those of refused that it could give the key of a finished sample.
-func (s *ticketSource) reuseKeys(refused []*credential) (reused []*credential) {
-	for _, unsigned := range refused {
-		for _, used := range slices.Backward(s.used.Keys()) {
-			if used.use == unsigned.use && s.used.Remove(used) {
-				unsigned.key, reused = used.key, append(reused, unsigned)
-				break
-			}
-		}
-	}
-	return reused
-}
-
-func (s *ticketSource) returnCredential(used *credential) { s.used.Add(used, struct{}{}) }

@@ -35,6 +35,10 @@ const (
 // SubscriberCapacityPercent is the share of a relay's declared capacity that subscribers' tickets may fill. Auditors have the rest.
 const SubscriberCapacityPercent = 75
 
+// AuditConnectionCount is the number of primary subscriptions with limited tickets that a relay holds beyond its capacity. It exceeds
+// the keys that one sponsor gives to 25 colluding seats and 160 colluding peers. journal/audit-keys.md derives those numbers.
+const AuditConnectionCount = 21_000
+
 // GetCoveredCapacity returns the subscriptions, of all sponsors together, for which a relay with this capacity field is liable.
 func GetCoveredCapacity(declared uint32) int {
 	return (int(protocol.GetRelayCapacity(declared))*SubscriberCapacityPercent + 99) / 100

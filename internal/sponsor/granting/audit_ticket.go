@@ -10,7 +10,6 @@ import (
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
-	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 )
@@ -32,7 +31,7 @@ type Auditor struct {
 type AuditPlan struct {
 	// Route has what verifies the stream's frames, and up to three random relays other than the target.
 	Route *apiv1.StreamRoute
-	// Terms omits the RefusedCount keys that the auditor's budget or the target's limit does not cover.
+	// Terms omits the RefusedCount keys that the auditor's budget does not cover.
 	Terms        []ticket.Terms
 	RefusedCount int
 }
@@ -49,7 +48,8 @@ func (p *Planner) PlanAuditTickets(auditor Auditor, request *apiv1.IssueAuditTic
 			continue
 		}
 		if !isSponsor && budget.relay == 0 {
-			budget = p.getPeerBudget(protocol.RelayID(route.GetRelays()[ownPosition].GetRelayId()), auditor.StartPeerCheck())
+			peer := protocol.RelayID(route.GetRelays()[ownPosition].GetRelayId())
+			budget = newPeerBudget(peer, p.config.Counter.GetDeliveries(peer), auditor.StartPeerCheck(), p.config.EpochLength)
 		}
 		if plans[index], err = p.planOrder(auditor.Key, budget, order, route, position, now); err != nil {
 			return nil, err
@@ -60,8 +60,7 @@ func (p *Planner) PlanAuditTickets(auditor Auditor, request *apiv1.IssueAuditTic
 
 func (p *Planner) planOrder(auditor identity.PublicKey, budget AuditBudget, order *apiv1.AuditTicketOrder, route *apiv1.StreamRoute, position int, now protocol.Timestamp) (AuditPlan, error) {
 	stream, isSponsor := protocol.StreamID(route.GetStreamId()), auditor == p.config.ServiceKey.Public()
-	target, capacity := protocol.RelayID(route.GetRelays()[position].GetRelayId()), protocol.GetRelayCapacity(route.GetRelays()[position].GetCapacity())
-	keyLimit := int(capacity) * (100 - rules.SubscriberCapacityPercent) / 100 / max(1, len(route.GetIssuerAddresses()))
+	target := protocol.RelayID(route.GetRelays()[position].GetRelayId())
 	batchLimits, isCovered := ticket.ListBatchLimits(order.GetBatchCount())
 	price := audit.GetTicketPrice(float64(p.config.Counter.GetMessagesPerEpoch(stream))/p.config.EpochLength.Seconds(), slices.Max(batchLimits))
 	// Where tokens are short, so are subscribers' tickets. The sentinel renews its own with a quarter of their life left.
@@ -76,10 +75,7 @@ func (p *Planner) planOrder(auditor identity.PublicKey, budget AuditBudget, orde
 			return AuditPlan{}, fmt.Errorf("subscriber_keys of stream %d: %w", stream, err)
 		}
 		slot, expiry := p.drawAuditSlot(position, len(route.GetRelays()), order.GetBackup()), now.Add(p.drawLeaseDuration(accessDuration))
-		admitTicket := func() bool {
-			return p.auditKeys.admitTicket(target, keyLimit, auditKey{auditorStream{auditor, stream}, subscriber}, expiry)
-		}
-		if !isSponsor && !p.budgets.chargeTicket(budget, price, now, admitTicket) {
+		if !isSponsor && !p.budgets.chargeTicket(budget, target, price, now) {
 			plan.RefusedCount++
 			continue
 		}

@@ -1,60 +1,65 @@
 package granting
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
-func TestCartelCanNeitherFloodATargetNorExhaustItsAuditTickets(t *testing.T) {
-	const limit = 4000
-	table := newAuditTicketTable()
-	takeAll := func(auditor byte) (ticketCount int) {
-		for table.admitTicket(1, limit, auditKey{auditorStream{identity.PublicKey{auditor}, 1}, identity.PublicKey{byte(ticketCount), byte(ticketCount >> 8)}}, 1000) {
-			ticketCount++
-		}
-		return ticketCount
+const (
+	accusedID  = 1000
+	leastPrice = 3
+)
+
+func takeAllTickets(table *budgetTable, budget AuditBudget, target protocol.RelayID, now protocol.Timestamp) (ticketCount int) {
+	for table.chargeTicket(budget, target, leastPrice, now) {
+		ticketCount++
 	}
-	cartelCount := takeAll(0)
-	require.Equal(t, limit/5, cartelCount)
-	for auditor := range byte(100) {
-		cartelCount += takeAll(1 + auditor)
+	return ticketCount
+}
+
+func newSeatBudget(t *testing.T, juror uint32, seatCount int, seatMessages uint32) AuditBudget {
+	panel := &apiv1.Panel{SeatMessageBudget: seatMessages}
+	for range seatCount {
+		panel.Seats = append(panel.Seats, juror)
 	}
-	require.LessOrEqual(t, cartelCount, limit+100*guaranteedAuditTickets)
-	require.Equal(t, guaranteedAuditTickets, takeAll(200))
-	table.removeExpired(1000)
-	require.Empty(t, table.targets)
+	budget, isSeated := GetSeatBudget(&apiv1.Case{Id: 1, AccusedId: accusedID, Panels: []*apiv1.Panel{panel}}, protocol.RelayID(juror), accusedID)
+	require.True(t, isSeated)
+	return budget
+}
+
+func TestColludersCanNeitherFloodATargetNorExhaustItsJurorsKeys(t *testing.T) {
+	const colludingSeatCount, colludingPeerCount, epochLength = 25, 160, 10 * time.Minute
+	table, lastExpiry := newBudgetTable(), protocol.Timestamp(0).Add(genesis.GetMaxLeaseDuration(epochLength))
+	var floodCount int
+	for juror := range uint32(colludingSeatCount) {
+		floodCount += takeAllTickets(table, newSeatBudget(t, 1+juror, 1, 1<<30), accusedID, 0)
+	}
+	for peer := range protocol.RelayID(colludingPeerCount) {
+		budget := newPeerBudget(1+peer, 1e12, false, epochLength)
+		floodCount += takeAllTickets(table, budget, accusedID, 0) + takeAllTickets(table, budget, accusedID, lastExpiry)
+		require.Equal(t, peerKeyCount, takeAllTickets(table, budget, accusedID+1, lastExpiry))
+	}
+	require.LessOrEqual(t, floodCount, rules.AuditConnectionCount)
+
+	require.Equal(t, peerKeyCount, takeAllTickets(table, newPeerBudget(500, 1e12, false, epochLength), accusedID, 0))
+	for juror := range uint32(2 * 18) {
+		seatCount := 1 + int(juror%3)
+		require.Equal(t, seatCount*1500/leastPrice, takeAllTickets(table, newSeatBudget(t, 600+juror, seatCount, 1500), accusedID, 0))
+	}
 }
 
 func TestOnlyAPeersBudgetIsRefilled(t *testing.T) {
-	table := newBudgetTable()
-	takeAll := func(budget AuditBudget, now protocol.Timestamp) (ticketCount int) {
-		require.False(t, table.chargeTicket(budget, 3, now, func() bool { return false }))
-		for table.chargeTicket(budget, 3, now, func() bool { return true }) {
-			ticketCount++
-		}
-		return ticketCount
+	table, keys := newBudgetTable(), bucketLimit{capacity: 1000}
+	takeAll := func(budget AuditBudget, now protocol.Timestamp) int {
+		return takeAllTickets(table, budget, accusedID, now)
 	}
-	peer, seat := AuditBudget{budgetID{relay: 1}, 300, 150}, AuditBudget{budgetID{relay: 1, caseID: 1}, 120, 0}
+	peer, seat := AuditBudget{bucketID{relay: 1}, bucketLimit{300, 150}, keys}, AuditBudget{bucketID{relay: 1, caseID: 1}, bucketLimit{120, 0}, keys}
 	require.Equal(t, []int{100, 40, 50, 0}, []int{takeAll(peer, 1000), takeAll(seat, 1000), takeAll(peer, 2000), takeAll(seat, 2000)})
-}
-
-// A jury on downtime has about 18 honest seats, each of which takes about 150 samples.
-func TestTwoJuriesGetAFreshKeyForEachSample(t *testing.T) {
-	const limit, jurorCount, sampleCount = protocol.DefaultRelayCapacity / 4, 2 * 18, 150
-	table := newAuditTicketTable()
-	var violation error
-	for juror := range byte(jurorCount) {
-		for key := range byte(sampleCount) {
-			if !table.admitTicket(1, limit, auditKey{auditorStream{identity.PublicKey{juror}, 1}, identity.PublicKey{key}}, 1000) {
-				violation = fmt.Errorf("juror %d is refused key %d", juror, key)
-			}
-		}
-	}
-	expectedfailure.Require(t, "juries-run-out-of-keys", violation, "is refused key")
 }

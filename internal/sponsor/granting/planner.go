@@ -38,18 +38,17 @@ type Config struct {
 // Planner is safe for concurrent use if Config.Random is.
 type Planner struct {
 	Hasher
-	placer    *audience.Placer
-	config    Config
-	random    *rand.Rand
-	budgets   *budgetTable
-	auditKeys *auditTicketTable
+	placer  *audience.Placer
+	config  Config
+	random  *rand.Rand
+	budgets *budgetTable
 }
 
 // NewPlanner returns a Planner that assumes idle relays until it has terms.
 func NewPlanner(config Config) *Planner {
 	return &Planner{
 		Hasher: NewHasher(config.ServiceKey), placer: audience.NewPlacer(), config: config, random: rand.New(config.Random),
-		budgets: newBudgetTable(), auditKeys: newAuditTicketTable(),
+		budgets: newBudgetTable(),
 	}
 }
 
@@ -62,7 +61,6 @@ func (p *Planner) ApplyTerms(response *apiv1.CountTicketEventsResponse, unsent [
 func (p *Planner) RunTick(routes audience.Routes, now protocol.Timestamp) {
 	p.config.Counter.RunTick(routes, now)
 	p.placer.RemoveExpired(routes, now)
-	p.auditKeys.removeExpired(now)
 }
 
 // Request is a join or a renewal whose token is verified.

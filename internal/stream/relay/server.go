@@ -18,6 +18,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay/admission"
 )
@@ -84,6 +85,9 @@ func Start(config Config) (*Server, error) {
 		streams:       make(map[protocol.StreamID]*stream),
 		subscribers:   admission.NewCapacity[*subscriber](),
 		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
+	}
+	if config.Limits.MaxConnections == 0 {
+		s.subscribers.MaxExemptCount = rules.AuditConnectionCount
 	}
 	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -25,14 +25,12 @@ type auditor struct {
 	timer     wakeTimer
 	tick      func()
 	isStopped bool
-	// usedKeys holds the subscriber IDs of a relay's finished samples.
-	usedKeys map[auditKeyUse][]uint64
 	// handleBody replaces the ledger for a juror of Config.MeasuresJurorError.
 	handleBody func(*apiv1.TransactionBody)
 }
 
 func (w *world) newAuditor(core audit.Core, host *relay, spender Spender) *auditor {
-	created := &auditor{core: core, host: host, spender: spender, usedKeys: map[auditKeyUse][]uint64{}}
+	created := &auditor{core: core, host: host, spender: spender}
 	created.tick = func() { w.stepAuditor(created, audit.Tick{}) }
 	return created
 }

@@ -222,14 +222,9 @@ func (w *world) issueTickets(caller *auditor, fetch audit.FetchTickets) audit.Ti
 		}
 	}
 	for index, order := range fetch.Orders {
-		key := auditKey{use: auditKeyUse{fetch.Relay, order.Stream.StreamId}, subscriberID: w.random.Uint64()}
-		plan := w.planAuditTicket(sender, fetch, order, key)
-		if used := caller.usedKeys[key.use]; plan.RefusedCount > 0 && len(used) > 0 {
-			key.subscriberID, caller.usedKeys[key.use] = used[len(used)-1], used[:len(used)-1]
-			plan = w.planAuditTicket(sender, fetch, order, key)
-		}
-		if len(plan.Terms) > 0 {
-			fetched.Tickets[index].Credential = key
+		subscriberID := w.random.Uint64()
+		if plan := w.planAuditTicket(sender, fetch, order, subscriberID); len(plan.Terms) > 0 {
+			fetched.Tickets[index].Credential = subscriberID
 			for _, control := range plan.Route.Relays {
 				fetched.Tickets[index].Controls = append(fetched.Tickets[index].Controls, protocol.RelayID(control.RelayId))
 			}
@@ -238,21 +233,9 @@ func (w *world) issueTickets(caller *auditor, fetch audit.FetchTickets) audit.Ti
 	return fetched
 }
 
-// auditKey is the credential of a sample. As in package auditnode, a relay that is refused a new key takes that of its last
-// sample with the same use that ended without loss.
-type auditKey struct {
-	use          auditKeyUse
-	subscriberID uint64
-}
-
-type auditKeyUse struct {
-	relay    protocol.RelayID
-	streamID uint32
-}
-
-func (w *world) planAuditTicket(sender granting.Auditor, fetch audit.FetchTickets, order audit.TicketOrder, key auditKey) granting.AuditPlan {
+func (w *world) planAuditTicket(sender granting.Auditor, fetch audit.FetchTickets, order audit.TicketOrder, subscriberID uint64) granting.AuditPlan {
 	var subscriberKey identity.PublicKey
-	binary.BigEndian.PutUint64(subscriberKey[:], key.subscriberID)
+	binary.BigEndian.PutUint64(subscriberKey[:], subscriberID)
 	ordered := &apiv1.AuditTicketOrder{StreamId: order.Stream.StreamId, Backup: order.IsBackup, BatchCount: order.GetBatchCount(), SubscriberKeys: [][]byte{subscriberKey.Bytes()}}
 	if sender.Key == w.issuer.serviceKey {
 		ordered.BatchCount = math.MaxUint32

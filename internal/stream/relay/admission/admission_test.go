@@ -97,6 +97,27 @@ func TestFullRelayAdmitsALimitedTicket(t *testing.T) {
 	}
 }
 
+func TestFloodOfLimitedTicketsDisplacesNoPrimaryWithinItsExemption(t *testing.T) {
+	const limit, exemptCount = 100, 500
+	capacity := admission.NewCapacity[int]()
+	capacity.MaxExemptCount = exemptCount
+	admitAll := func(count int, request admission.Request) (removedCount int) {
+		for range count {
+			if _, isFull := capacity.Admit(capacity.GetCount()+removedCount, request, limit); isFull {
+				removedCount++
+			}
+		}
+		return removedCount
+	}
+	covered, limited := admission.Request{Priority: admission.Primary}, admission.Request{Priority: admission.Primary, BatchLimit: 48}
+	require.Zero(t, admitAll(limit/2, covered))
+	require.Zero(t, admitAll(exemptCount, limited))
+	require.Equal(t, 1, admitAll(1, admission.Request{Priority: admission.Backup}))
+	require.Equal(t, 1, admitAll(limit/2+1, covered))
+	require.Equal(t, 1, admitAll(1, limited))
+	require.Equal(t, limit+exemptCount, capacity.GetCount())
+}
+
 func TestTrafficIsShedFromTheFloodedStream(t *testing.T) {
 	capacity, byteRates := admission.NewCapacity[int](), map[protocol.StreamID]float64{1: 100, 2: 1}
 	fast, slow := admission.Request{Stream: 1, Priority: admission.Primary}, admission.Request{Stream: 2, Priority: admission.Primary}

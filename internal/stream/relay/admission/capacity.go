@@ -37,10 +37,18 @@ type Request struct {
 
 func (r Request) getWeight() float64 { return float64(max(r.Pay, 1)) }
 
+func (r Request) isLimitedPrimary() bool { return r.Priority == Primary && r.BatchLimit > 0 }
+
 // Capacity bounds a relay's subscriptions. At the limit it removes one of the lowest priority: the newest, from the
 // sponsor and then the stream that has the most subscriptions for its pay. For a limited ticket it removes the oldest
 // instead, so that no number of tickets makes the relay refuse an auditor.
 type Capacity[Subscription comparable] struct {
+	// MaxExemptCount Primary subscriptions with limited tickets do not count toward the limit that displaces a Primary one. Colluding
+	// auditors can hold that many, and nothing distinguishes them from new subscribers.
+	MaxExemptCount int
+	// limitedCount is the number of Primary subscriptions with limited tickets.
+	limitedCount int
+
 	entries  map[Subscription]entry
 	sponsors map[protocol.SponsorID]*sponsorShare
 	// freeByteRate is the bandwidth that the last ShedTraffic left, without what has been reserved since.
@@ -87,6 +95,9 @@ func (c *Capacity[Subscription]) GetCount() int { return len(c.entries) }
 func (c *Capacity[Subscription]) Admit(subscription Subscription, request Request, limit int) (removed Subscription, isFull bool) {
 	c.addEntry(subscription, request)
 	for priority := Priority(0); len(c.entries) > limit && !isFull; priority++ {
+		if priority == Primary && len(c.entries)-min(c.limitedCount, c.MaxExemptCount) <= limit {
+			break
+		}
 		// Ties go against the new subscription, so that streams at their shares do not displace one another for ever.
 		var sponsor *sponsorShare
 		if sponsor, isFull = findMostLoaded(c.sponsors, request.Sponsor, priority); isFull {
@@ -115,6 +126,9 @@ func (c *Capacity[Subscription]) Remove(subscription Subscription) {
 		return
 	}
 	delete(c.entries, subscription)
+	if removed.isLimitedPrimary() {
+		c.limitedCount--
+	}
 	sponsor := c.sponsors[removed.Sponsor]
 	stream := sponsor.streams[removed.Stream]
 	stream.subscriptions[removed.Priority].Remove(removed.element)
@@ -148,6 +162,9 @@ func (c *Capacity[Subscription]) addEntry(subscription Subscription, request Req
 	stream.weight = weight
 	if !request.IsUnmetered {
 		stream.meteredCounts[request.getRank()]++
+	}
+	if request.isLimitedPrimary() {
+		c.limitedCount++
 	}
 	stream.addCount(request.Priority, 1)
 	sponsor.addCount(request.Priority, 1)

@@ -1,8 +1,6 @@
 # Juries on downtime exceed the issuer's limit on audit keys
 
-Status: open
-
-Known issue (Droppers): A follow-up jury is refused fresh keys, and can use again only those that saw no loss. About half of the relays with partial path faults then outlast three epochs.
+Status: fixed
 
 **Found by.** The trials, once they ran the issuer's own planner.
 
@@ -23,6 +21,6 @@ its last sample that ended without loss. A dropper can recognize that key, and o
 **The honest relay goes first.** Jurors used to repeat a failed key too. That ejected 8 of 9 `subscriber_selective` droppers, against 0 of 9 now, but by counting one key's loss many times. An honest relay
 whose 1% falls on certain keys could fail in the same way, so the bound on a seat's error did not hold. None of 24 such relays was ejected in `outage-bad-path-overload`.
 
-**Not built.** The limit keeps colluding jurors from filling a relay's connections, so raising it needs a review. A juror could return the keys of its finished samples, or the relay could limit the open connections.
+**Fix.** [Each auditor has its own keys](../../audit-keys.md), and no key serves twice. The same command then gives 96 of 102.
 
-**Test.** `TestTwoJuriesGetAFreshKeyForEachSample` in internal/sponsor/granting, an expected failure.
+**Test.** `TestColludersCanNeitherFloodATargetNorExhaustItsJurorsKeys` in internal/sponsor/granting.
