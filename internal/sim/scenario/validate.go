@@ -22,7 +22,7 @@ const (
 	maxSubscribers    = 50_000_000
 	maxConnections    = 1_000_000
 	maxPhantoms       = 5000
-	maxStreamRelays   = 30
+	maxStreamRelays   = 64
 	maxRepetitions    = 10_000
 	maxDurationS      = 7 * 24 * 3600
 	maxAmount         = 1_000_000_000
