@@ -2739,6 +2739,8 @@ type ListEarningsRequest struct {
 	IncludeStreams bool                   `protobuf:"varint,4,opt,name=include_streams,json=includeStreams,proto3" json:"include_streams,omitempty"`
 	// Adds the epochs since the relay joined in which it had no payment and no other income.
 	IncludeUnpaid bool `protobuf:"varint,5,opt,name=include_unpaid,json=includeUnpaid,proto3" json:"include_unpaid,omitempty"`
+	// In place of relay_id: up to 64 relays. Each page then lists the same epochs for each of them, in this order.
+	RelayIds      []uint32 `protobuf:"varint,100,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2806,6 +2808,13 @@ func (x *ListEarningsRequest) GetIncludeUnpaid() bool {
 		return x.IncludeUnpaid
 	}
 	return false
+}
+
+func (x *ListEarningsRequest) GetRelayIds() []uint32 {
+	if x != nil {
+		return x.RelayIds
+	}
+	return nil
 }
 
 // Earning is one relay's income for one epoch, and what it has since lost of it.
@@ -4752,13 +4761,14 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\babridged\x18\x0e \x01(\bR\babridged\"\x7f\n" +
 	"\x1aListEpochSummariesResponse\x129\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x1b.streamjury.v1.EpochSummaryR\tsummaries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xdc\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xf9\x01\n" +
 	"\x13ListEarningsRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
 	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12'\n" +
 	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\x12%\n" +
-	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xe9\x05\n" +
+	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\x12\x1b\n" +
+	"\trelay_ids\x18d \x03(\rR\brelayIds\"\xe9\x05\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +

@@ -993,6 +993,11 @@ func (m *ListEarningsRequest) CloneVT() *ListEarningsRequest {
 	r.Epochs = m.Epochs.CloneVT()
 	r.IncludeStreams = m.IncludeStreams
 	r.IncludeUnpaid = m.IncludeUnpaid
+	if rhs := m.RelayIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RelayIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3074,6 +3079,15 @@ func (this *ListEarningsRequest) EqualVT(that *ListEarningsRequest) bool {
 	}
 	if this.IncludeUnpaid != that.IncludeUnpaid {
 		return false
+	}
+	if len(this.RelayIds) != len(that.RelayIds) {
+		return false
+	}
+	for i, vx := range this.RelayIds {
+		vy := that.RelayIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6438,6 +6452,28 @@ func (m *ListEarningsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RelayIds) > 0 {
+		var pksize2 int
+		for _, num := range m.RelayIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RelayIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.IncludeUnpaid {
 		i--
 		if m.IncludeUnpaid {
@@ -9194,6 +9230,13 @@ func (m *ListEarningsRequest) SizeVT() (n int) {
 	}
 	if m.IncludeUnpaid {
 		n += 2
+	}
+	if len(m.RelayIds) > 0 {
+		l = 0
+		for _, e := range m.RelayIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15292,6 +15335,82 @@ func (m *ListEarningsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeUnpaid = bool(v != 0)
+		case 100:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RelayIds = append(m.RelayIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RelayIds) == 0 {
+					m.RelayIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RelayIds = append(m.RelayIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,7 +129,7 @@ func benchmarkCommands(b *testing.B, relayCount, streamCount int) {
 		"stream list --unhealthy", "stream import REPEATED", "stream top-up stream-7 1",
 		"sponsor statement --stream stream-7", "sponsor statement --from-epoch 3 --to-epoch 3 --csv",
 		"relay list", "relay show --relay-id 2", "relay earnings --relay-id 2", "relay earnings --relay-id 3 --by-stream",
-		"relay quality --relay-id 3", "relay quality --all", "epoch list", "epoch show 3", "case list --closed", "case explain CASE",
+		"relay earnings --owner OWNER", "relay earnings --owner OWNER --from-epoch 3 --to-epoch 3", "relay quality --relay-id 3", "relay quality --all", "epoch list", "epoch show 3", "case list --closed", "case explain CASE",
 		"sponsor statement", "sponsor statement --csv", "sponsor statement --json", "sponsor statement --by-stream",
 	} {
 		b.Run(command, func(b *testing.B) {

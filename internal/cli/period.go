@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -62,4 +64,16 @@ func (f periodFlags) resolvePeriod(s *session) (*apiv1.Period, *apiv1.EpochRange
 		return nil, nil, newUsageError("the period does not end after its start; check --from and --to")
 	}
 	return period, calendar.GetEpochs(period), nil
+}
+
+// resolveEpochs returns the period's epochs, and how many of them are settled.
+func (f periodFlags) resolveEpochs(s *session) (_ *apiv1.EpochRange, settledCount uint64, _ error) {
+	_, epochs, err := f.resolvePeriod(s)
+	if err != nil {
+		return nil, 0, err
+	}
+	network, err := s.getNetwork()
+	epochs.FirstEpoch = max(epochs.FirstEpoch, 1)
+	endEpoch := 1 + min(network.GetStatus().GetSettledEpoch(), cmp.Or(epochs.LastEpoch, math.MaxUint64))
+	return epochs, endEpoch - min(endEpoch, epochs.FirstEpoch), err
 }

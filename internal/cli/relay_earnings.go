@@ -1,13 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/ledger/figures"
+)
+
+const (
+	// maxRelaysPerCall is the number of relays whose earnings a node stores together.
+	maxRelaysPerCall = 32
+	// maxBufferedEarnings, about 10 MB, bounds a group of several relays.
+	maxBufferedEarnings = 1 << 15
 )
 
 type relayEarningsCommand struct {
@@ -22,18 +31,34 @@ func (c *relayEarningsCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	_, epochs, err := c.resolvePeriod(s)
+	epochs, epochCount, err := c.resolveEpochs(s)
 	if err != nil {
 		return err
 	}
-	earnings := concatenateItems(relays, func(relay *apiv1.Relay) iter.Seq2[*apiv1.Earning, error] {
-		request := &apiv1.ListEarningsRequest{RelayId: relay.Id, Epochs: epochs, IncludeStreams: c.ByStream, IncludeUnpaid: true}
-		return listItems(s, (*client.Client).ListEarnings, request, (*apiv1.ListEarningsResponse).GetEarnings)
-	})
+	earnings := listEarnings(s, relays, epochCount, &apiv1.ListEarningsRequest{Epochs: epochs, IncludeStreams: c.ByStream, IncludeUnpaid: true})
 	if c.ByStream {
 		return c.printList(s, expandItems(earnings, itemizeEarning))
 	}
 	return c.printList(s, expandItems(earnings, describeEarning))
+}
+
+// listEarnings yields the earnings by relay and epoch. relays ascend by ID. A node lists several relays by page of epochs, so
+// each group is sorted in memory.
+func listEarnings(s *session, relays []*apiv1.Relay, epochCount uint64, template *apiv1.ListEarningsRequest) iter.Seq2[*apiv1.Earning, error] {
+	groupSize := int(min(max(maxBufferedEarnings/max(epochCount, 1), 1), maxRelaysPerCall))
+	groups := concatenateItems(slices.Collect(slices.Chunk(relays, groupSize)), func(group []*apiv1.Relay) iter.Seq2[[]*apiv1.Earning, error] {
+		request := template.CloneVT()
+		for _, relay := range group {
+			request.RelayIds = append(request.RelayIds, relay.Id)
+		}
+		if len(group) == 1 { // A node of an earlier release knows only this form.
+			request.RelayId, request.RelayIds = group[0].Id, nil
+		}
+		earnings, err := collectItems(listItems(s, (*client.Client).ListEarnings, request, (*apiv1.ListEarningsResponse).GetEarnings))
+		slices.SortStableFunc(earnings, func(a, b *apiv1.Earning) int { return cmp.Compare(a.Payment.GetRelayId(), b.Payment.GetRelayId()) })
+		return func(yield func([]*apiv1.Earning, error) bool) { yield(earnings, err) }
+	})
+	return expandItems(groups, func(earnings []*apiv1.Earning) []*apiv1.Earning { return earnings })
 }
 
 func describeEarning(earning *apiv1.Earning) []output.Record {

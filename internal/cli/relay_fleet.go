@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"iter"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -39,19 +38,6 @@ func listOwnedRelays(s *session, owner identity.PublicKey) ([]*apiv1.Relay, erro
 		err = fmt.Errorf("%w: owner %s has no relay", client.ErrNotFound, owner)
 	}
 	return relays, err
-}
-
-// concatenateItems yields the items of each source, and ends after the first error.
-func concatenateItems[Source, Item any](sources []Source, listSource func(Source) iter.Seq2[Item, error]) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		for _, source := range sources {
-			for item, err := range listSource(source) {
-				if !yield(item, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
 }
 
 type relayMaintenanceCommand struct {

@@ -81,6 +81,44 @@ func listItems[Request pagedRequest, Response pagedResponse, Item any](
 	return expandItems(listPages(s, method, request), getItems)
 }
 
+// maxConcurrentSources is the number of queries of the history that a node answers at once.
+const maxConcurrentSources = 8
+
+// concatenateItems yields the items of each source in order, and ends after the first error. It starts the next sources
+// early, each up to its first item, so the session must be connected.
+func concatenateItems[Source, Item any](sources []Source, listSource func(Source) iter.Seq2[Item, error]) iter.Seq2[Item, error] {
+	type result struct {
+		item Item
+		err  error
+	}
+	return func(yield func(Item, error) bool) {
+		stopped := make(chan struct{})
+		defer close(stopped)
+		sendItems := func(source Source, results chan<- result) {
+			defer close(results)
+			for item, err := range listSource(source) {
+				select {
+				case results <- result{item, err}:
+				case <-stopped:
+					return
+				}
+			}
+		}
+		var started []chan result
+		for remaining := sources; len(remaining)+len(started) > 0; started = started[1:] {
+			for ; len(remaining) > 0 && len(started) < maxConcurrentSources; remaining = remaining[1:] {
+				started = append(started, make(chan result))
+				go sendItems(remaining[0], started[len(started)-1])
+			}
+			for next := range started[0] {
+				if !yield(next.item, next.err) || next.err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
 // expandItems yields the parts of each item, and ends after the first error.
 func expandItems[Item, Part any](items iter.Seq2[Item, error], getParts func(Item) []Part) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {

@@ -12,6 +12,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// linesPerRequest fills two of a node's pages, which is as far as a request runs ahead.
+const linesPerRequest = 1 << 16
+
 type sponsorStatementCommand struct {
 	sponsorSelector
 	periodFlags
@@ -25,36 +28,43 @@ func (c *sponsorStatementCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	_, epochs, err := c.resolvePeriod(s)
-	if err != nil {
-		return err
-	}
-	pages := func(yield func(*apiv1.StatementColumns, error) bool) {
-		for _, request := range requests {
-			request.Epochs = epochs
-			for page, err := range listStatementPages(s, request) {
-				if !yield(page, err) {
-					return
-				}
-			}
-		}
-	}
+	pages := listStatementPages(s, requests)
 	if c.ByStream {
 		return c.printStreamSums(s, pages)
 	}
 	return c.printList(s, describeStatementLines(pages))
 }
 
-// buildRequests returns one request for the sponsor, or one for each of its streams of the selected name, oldest first.
+// buildSponsorRequests divides the period into parts of about linesPerRequest lines, which a node can read concurrently.
+func (c *sponsorStatementCommand) buildSponsorRequests(s *session) (requests []*apiv1.ListStatementLinesRequest, err error) {
+	sponsorID, err := c.findSponsorID(s)
+	if err != nil {
+		return nil, err
+	} else if sponsorID == 0 {
+		return nil, newUsageError("a statement needs --sponsor, --sponsor-key or --stream")
+	}
+	epochs, epochCount, err := c.resolveEpochs(s)
+	if err != nil {
+		return nil, err
+	}
+	standing, err := query(s, (*client.Client).GetNetworkStanding, sponsorID)
+	for step := max(linesPerRequest/uint64(max(standing.GetOpenStreamCount(), 1)), 1); epochCount > step; epochCount -= step {
+		part := &apiv1.EpochRange{FirstEpoch: epochs.FirstEpoch, LastEpoch: epochs.FirstEpoch + step - 1}
+		requests, epochs.FirstEpoch = append(requests, &apiv1.ListStatementLinesRequest{SponsorId: uint32(sponsorID), Epochs: part}), part.LastEpoch+1
+	}
+	return append(requests, &apiv1.ListStatementLinesRequest{SponsorId: uint32(sponsorID), Epochs: epochs}), err
+}
+
+// buildRequests returns the requests for the sponsor, or one for each of its streams of the selected name, oldest first.
 func (c *sponsorStatementCommand) buildRequests(s *session) (requests []*apiv1.ListStatementLinesRequest, err error) {
 	if c.Stream == "" {
-		sponsorID, err := c.findSponsorID(s)
-		if err == nil && sponsorID == 0 {
-			err = newUsageError("a statement needs --sponsor, --sponsor-key or --stream")
-		}
-		return []*apiv1.ListStatementLinesRequest{{SponsorId: uint32(sponsorID)}}, err
+		return c.buildSponsorRequests(s)
 	}
 	newest, err := c.findStream(s, c.Stream)
+	if err != nil {
+		return nil, err
+	}
+	_, epochs, err := c.resolvePeriod(s)
 	if err != nil {
 		return nil, err
 	}
@@ -63,17 +73,19 @@ func (c *sponsorStatementCommand) buildRequests(s *session) (requests []*apiv1.L
 			return nil, err
 		}
 		if stream.Settings.GetName() == newest.Settings.GetName() {
-			requests = append(requests, &apiv1.ListStatementLinesRequest{StreamId: stream.Id})
+			requests = append(requests, &apiv1.ListStatementLinesRequest{StreamId: stream.Id, Epochs: epochs})
 		}
 	}
 	return requests, nil
 }
 
 // listStatementPages yields pages whose columns have equal lengths.
-func listStatementPages(s *session, request *apiv1.ListStatementLinesRequest) iter.Seq2[*apiv1.StatementColumns, error] {
+func listStatementPages(s *session, requests []*apiv1.ListStatementLinesRequest) iter.Seq2[*apiv1.StatementColumns, error] {
 	return func(yield func(*apiv1.StatementColumns, error) bool) {
 		reportProgress := s.newProgressReporter()
-		for page, err := range listPages(s, (*client.Client).ListStatementColumns, request) {
+		for page, err := range concatenateItems(requests, func(request *apiv1.ListStatementLinesRequest) iter.Seq2[*apiv1.StatementColumns, error] {
+			return listPages(s, (*client.Client).ListStatementColumns, request)
+		}) {
 			if count := len(page.GetEpochs()); count > 0 {
 				reportProgress("listing epoch %d", page.Epochs[0])
 				if count > min(len(page.StreamIds), len(page.StreamNames), len(page.Amounts), len(page.Shortfalls), len(page.DepositsAfter), len(page.PaidRelayCounts)) {

@@ -40,7 +40,7 @@ type Record []Field
 func (r Record) Add(name string, value any) Record { return append(r, Field{name, value}) }
 
 // NewRecord returns a record with its first field.
-func NewRecord(name string, value any) Record { return append(make(Record, 0, 12), Field{name, value}) }
+func NewRecord(name string, value any) Record { return append(make(Record, 0, 16), Field{name, value}) }
 
 // ConvertTime returns the field value of a time in Unix milliseconds; 0 is absent.
 func ConvertTime(timeMs int64) any {
@@ -71,7 +71,7 @@ func GetEnumName(value protoreflect.Enum) string {
 
 func normalizeValue(value any) any {
 	switch value := value.(type) {
-	case uint64, uint32, string: // The most frequent types skip the searches for methods.
+	case uint64, uint32, int64, bool, string: // The most frequent types skip the searches for methods.
 	case *big.Int: // A number, although it is a Stringer.
 	case []byte:
 		return hex.EncodeToString(value)
@@ -156,6 +156,10 @@ func formatValue(value any) string {
 		return strconv.FormatUint(value, 10)
 	case uint32:
 		return strconv.FormatUint(uint64(value), 10)
+	case int64:
+		return strconv.FormatInt(value, 10)
+	case bool:
+		return strconv.FormatBool(value)
 	}
 	return fmt.Sprint(value)
 }

@@ -196,7 +196,7 @@ func TestStatementsAndEarningsCoverEachChargeOnce(t *testing.T) {
 	require.Empty(t, listLines(2, 512, 1))
 
 	earnings := collectPages(t, 2, func(page archive.Page) ([]*apiv1.Earning, uint64, error) {
-		return filled.ListEarnings(&apiv1.Relay{Id: 33}, epochs, page)
+		return filled.ListEarnings(epochs, page, &apiv1.Relay{Id: 33})
 	})
 	require.Len(t, earnings, 3)
 	for index, earning := range earnings {
@@ -244,7 +244,7 @@ func TestAbridgedSettlementGivesNoIncompleteStatement(t *testing.T) {
 	require.NoError(t, visitEpochs(1, 2))
 	require.NoError(t, visitEpochs(4, 0))
 
-	earnings, _, err := books.ListEarnings(&apiv1.Relay{Id: 1}, &apiv1.EpochRange{FirstEpoch: 2, LastEpoch: 3}, archive.Page{Size: 10})
+	earnings, _, err := books.ListEarnings(&apiv1.EpochRange{FirstEpoch: 2, LastEpoch: 3}, archive.Page{Size: 10}, &apiv1.Relay{Id: 1})
 	require.NoError(t, err)
 	require.Equal(t, []bool{false, true}, []bool{earnings[0].Abridged, earnings[1].Abridged})
 }

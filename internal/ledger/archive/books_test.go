@@ -221,7 +221,7 @@ func checkEarnings(t *testing.T, ledger *recordedLedger, books *archive.Archive)
 	for id := 1; id <= ledger.GetRelayCount(); id++ {
 		relay := ledger.GetRelay(protocol.RelayID(id))
 		var paid, forfeited, net uint64
-		for _, earning := range collectPages(t, 5, func(page archive.Page) ([]*apiv1.Earning, uint64, error) { return books.ListEarnings(relay, nil, page) }) {
+		for _, earning := range collectPages(t, 5, func(page archive.Page) ([]*apiv1.Earning, uint64, error) { return books.ListEarnings(nil, page, relay) }) {
 			paid, forfeited, net = paid+earning.Payment.Amount, forfeited+earning.ForfeitedAmount, net+earning.NetAmount
 			require.LessOrEqual(t, earning.NetAmount, earning.Payment.Amount+earning.SeatFees+earning.FlagRewards)
 		}
@@ -265,7 +265,7 @@ func TestEarningsExplainAnEmptyDeposit(t *testing.T) {
 	defer closeBooks()
 	books.Enqueue(0, uint64(len(ledger.outcomes)))
 	require.NoError(t, books.WaitUntilCurrent(t.Context()))
-	earnings, _, err := books.ListEarnings(network.GetRelay(1), &apiv1.EpochRange{}, archive.Page{Size: 10})
+	earnings, _, err := books.ListEarnings(&apiv1.EpochRange{}, archive.Page{Size: 10}, network.GetRelay(1))
 	require.NoError(t, err)
 	var reasons [][]string
 	for _, earning := range earnings {

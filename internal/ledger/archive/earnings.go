@@ -97,9 +97,9 @@ func (a *Archive) cutEpochPage(epochs *apiv1.EpochRange, page Page) (first, last
 	return first, last, 0
 }
 
-// ListEarnings lists a relay's income, with its streams, for each settled epoch of the page. relay must be the record
-// of the state that the archive has reached.
-func (a *Archive) ListEarnings(relay *apiv1.Relay, epochs *apiv1.EpochRange, page Page) ([]*apiv1.Earning, uint64, error) {
+// ListEarnings lists each relay's income, with its streams, for each settled epoch of the page. relays must be distinct
+// records of the state that the archive has reached.
+func (a *Archive) ListEarnings(epochs *apiv1.EpochRange, page Page, relays ...*apiv1.Relay) (listed []*apiv1.Earning, nextCursor uint64, _ error) {
 	first, last, nextCursor := a.cutEpochPage(epochs, page)
 	if first > last {
 		return nil, 0, nil
@@ -107,13 +107,22 @@ func (a *Archive) ListEarnings(relay *apiv1.Relay, epochs *apiv1.EpochRange, pag
 	if err := a.checkRetainedEpoch(first); err != nil {
 		return nil, 0, err
 	}
-	earnings, readErr := a.readEarnings(relay.Id, first, last)
-	forfeits, err := a.attributeForfeits(relay, first)
-	for _, earning := range earnings {
-		earning.ForfeitedAmount = min(earning.NetAmount, forfeits[earning.Epoch])
-		earning.NetAmount -= earning.ForfeitedAmount
+	earnings, err := a.readEarnings(first, last, relays...)
+	if err != nil {
+		return nil, 0, err
 	}
-	return earnings, nextCursor, errors.Join(readErr, err)
+	for _, relay := range relays {
+		forfeits, err := a.attributeForfeits(relay, first)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, earning := range earnings[relay.Id] {
+			earning.ForfeitedAmount = min(earning.NetAmount, forfeits[earning.Epoch])
+			earning.NetAmount -= earning.ForfeitedAmount
+		}
+		listed = append(listed, earnings[relay.Id]...)
+	}
+	return listed, nextCursor, nil
 }
 
 // attributeForfeits divides the relay's forfeited pay among the epochs from firstEpoch on. Held pay is released oldest
@@ -124,9 +133,9 @@ func (a *Archive) attributeForfeits(relay *apiv1.Relay, firstEpoch uint64) (map[
 		func(key, _ []byte) (bool, error) { last = decodeNumber(key, 1); return false, nil })
 	forfeits := map[uint64]uint64{}
 	for remaining := relay.ForfeitedPay; remaining > 0 && last >= firstEpoch && err == nil; {
-		var earnings []*apiv1.Earning
-		earnings, err = a.readEarnings(relay.Id, last-min(last-firstEpoch, forfeitScanEpochs), last)
-		for _, earning := range slices.Backward(earnings) {
+		var earnings map[uint32][]*apiv1.Earning
+		earnings, err = a.readEarnings(last-min(last-firstEpoch, forfeitScanEpochs), last, relay)
+		for _, earning := range slices.Backward(earnings[relay.Id]) {
 			forfeits[earning.Epoch] = min(remaining, earning.NetAmount)
 			remaining, last = remaining-forfeits[earning.Epoch], earning.Epoch-1
 		}
@@ -134,30 +143,46 @@ func (a *Archive) attributeForfeits(relay *apiv1.Relay, firstEpoch uint64) (map[
 	return forfeits, err
 }
 
-// readEarnings returns an element for each epoch from first to last, before any forfeit.
-func (a *Archive) readEarnings(relayID uint32, first, last uint64) ([]*apiv1.Earning, error) {
-	earnings, groupIndex := make([]*apiv1.Earning, last-first+1), uint64(relayID/relaysPerValue)
-	for index := range earnings {
-		earnings[index] = &apiv1.Earning{Epoch: first + uint64(index), Payment: &apiv1.Payment{RelayId: relayID}}
+// readEarnings returns, by relay ID, an element for each epoch from first to last, before any forfeit. It decodes each
+// stored group once.
+func (a *Archive) readEarnings(first, last uint64, relays ...*apiv1.Relay) (map[uint32][]*apiv1.Earning, error) {
+	earnings, groupIndexes := map[uint32][]*apiv1.Earning{}, map[uint64]bool{}
+	for _, relay := range relays {
+		earnings[relay.Id], groupIndexes[uint64(relay.Id/relaysPerValue)] = make([]*apiv1.Earning, last-first+1), true
+		for index := range earnings[relay.Id] {
+			earnings[relay.Id][index] = &apiv1.Earning{Epoch: first + uint64(index), Payment: &apiv1.Payment{RelayId: relay.Id}}
+		}
 	}
-	paymentErr := scanEpochs(a, encodeKey(earningTable, groupIndex), first, last, func(epoch uint64, group *apiv1.ListEarningsResponse) {
-		for _, earning := range group.Earnings {
-			if earning.Payment.GetRelayId() == relayID {
-				earnings[epoch-first] = earning
+	var errs []error
+	for groupIndex := range groupIndexes {
+		errs = append(errs, scanEpochs(a, encodeKey(earningTable, groupIndex), first, last, func(epoch uint64, group *apiv1.ListEarningsResponse) {
+			for _, earning := range group.Earnings {
+				if selected := earnings[earning.Payment.GetRelayId()]; selected != nil {
+					selected[epoch-first] = earning
+				}
 			}
-		}
-	})
-	summaryErr := scanEpochs(a, encodeKey(summaryTable), first, last, func(epoch uint64, summary *apiv1.EpochSummary) {
-		earnings[epoch-first].UnobservedMs, earnings[epoch-first].Abridged = summary.UnobservedMs, summary.Abridged
-	})
-	deductionErr := scanEpochs(a, encodeKey(courtEventTable, groupIndex), first, last, func(epoch uint64, event *apiv1.CourtEvent) {
-		for _, deduction := range event.Deductions {
-			if deduction.RelayId == relayID && deduction.Amount > 0 {
-				addDeduction(earnings[epoch-first], deduction)
+		}), scanEpochs(a, encodeKey(courtEventTable, groupIndex), first, last, func(epoch uint64, event *apiv1.CourtEvent) {
+			for _, deduction := range event.Deductions {
+				if selected := earnings[deduction.RelayId]; selected != nil && deduction.Amount > 0 {
+					addDeduction(selected[epoch-first], deduction)
+				}
 			}
+		}))
+	}
+	errs = append(errs, scanEpochs(a, encodeKey(summaryTable), first, last, func(epoch uint64, summary *apiv1.EpochSummary) {
+		for _, selected := range earnings {
+			selected[epoch-first].UnobservedMs, selected[epoch-first].Abridged = summary.UnobservedMs, summary.Abridged
 		}
-	})
-	incomeErr := a.scan(encodeKey(courtIncomeTable, uint64(relayID), first), encodeKey(courtIncomeTable, uint64(relayID), last, math.MaxUint64), ascending,
+	}))
+	for relayID, selected := range earnings {
+		errs = append(errs, a.completeEarnings(relayID, selected, first, last))
+	}
+	return earnings, errors.Join(errs...)
+}
+
+// completeEarnings adds the court's income and levy to one relay's earnings, and computes the net amounts.
+func (a *Archive) completeEarnings(relayID uint32, earnings []*apiv1.Earning, first, last uint64) error {
+	err := a.scan(encodeKey(courtIncomeTable, uint64(relayID), first), encodeKey(courtIncomeTable, uint64(relayID), last, math.MaxUint64), ascending,
 		func(key, value []byte) (bool, error) {
 			switch earning := earnings[decodeNumber(key, 1)-first]; apiv1.MovementKind(decodeNumber(value, 0)) {
 			case apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE:
@@ -172,7 +197,7 @@ func (a *Archive) readEarnings(relayID uint32, first, last uint64) ([]*apiv1.Ear
 	for _, earning := range earnings {
 		earning.NetAmount = earning.Payment.Amount + earning.SeatFees + earning.FlagRewards - earning.WithheldAmount - earning.DowntimeAmount - earning.CourtLevy
 	}
-	return earnings, errors.Join(paymentErr, summaryErr, deductionErr, incomeErr)
+	return err
 }
 
 // addDeduction merges the deductions of one sponsor and cause, or of one case. The later one has the whole claim.

@@ -72,7 +72,7 @@ func TestRetentionChangesNoAnswerThatItDoesNotRefuse(t *testing.T) {
 		})
 		for id := range protocol.RelayID(5) {
 			compareAnswers(epoch < firstEpoch, func(index *archive.Archive) (proto.Message, error) {
-				earnings, _, err := index.ListEarnings(ledger.GetRelay(1+id), epochs, page)
+				earnings, _, err := index.ListEarnings(epochs, page, ledger.GetRelay(1+id))
 				return &apiv1.ListEarningsResponse{Earnings: earnings}, err
 			})
 		}

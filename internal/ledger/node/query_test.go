@@ -55,6 +55,7 @@ func TestStateQueries(t *testing.T) {
 			getError(ledger.ListRelays(ctx, &apiv1.ListRelaysRequest{OwnerKey: []byte{1}})),
 			getError(ledger.ListRelays(ctx, &apiv1.ListRelaysRequest{Page: &apiv1.Page{Token: "x"}})),
 			getError(ledger.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{})),
+			getError(ledger.ListEarnings(ctx, &apiv1.ListEarningsRequest{RelayIds: []uint32{1, 2, 1}})),
 			getError(ledger.Search(ctx, &apiv1.SearchRequest{Query: " "})),
 			ledger.Watch(ctx, &apiv1.WatchRequest{Filter: &apiv1.WatchFilter{ShardIndex: 2, ShardCount: 2}}, nil),
 			ledger.Watch(ctx, &apiv1.WatchRequest{Filter: &apiv1.WatchFilter{Role: &apiv1.WatchFilter_SponsorKey{SponsorKey: []byte{1}}}}, nil),
@@ -127,9 +128,12 @@ func TestHistoryQueriesAgreeWithOneAnother(t *testing.T) {
 	for _, line := range statement.Lines {
 		charged += line.Charge.Amount
 	}
+	var relayIDs []uint32
+	var separate apiv1.ListEarningsResponse
 	for _, relay := range n.relays {
 		response, err := ledger.ListEarnings(ctx, &apiv1.ListEarningsRequest{RelayId: uint32(relay.ID), Epochs: firstEpoch, IncludeStreams: true})
 		require.NoError(t, err)
+		relayIDs, separate.Earnings = append(relayIDs, uint32(relay.ID)), append(separate.Earnings, response.Earnings...)
 		for _, earning := range response.Earnings {
 			for _, amount := range earning.StreamAmounts {
 				earned += amount
@@ -138,6 +142,9 @@ func TestHistoryQueriesAgreeWithOneAnother(t *testing.T) {
 	}
 	require.Equal(t, settlement.TotalPaid, charged)
 	require.Equal(t, settlement.TotalPaid, earned)
+	together, err := ledger.ListEarnings(ctx, &apiv1.ListEarningsRequest{RelayIds: relayIDs, Epochs: firstEpoch, IncludeStreams: true})
+	require.NoError(t, err)
+	require.True(t, separate.EqualVT(together), "%v differs from %v", together, &separate)
 }
 
 func TestCaseStaysVisibleWhenItCloses(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/figures"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -124,33 +125,54 @@ func (s *service) getRelayByID(ctx context.Context, id uint32) (*apiv1.Relay, er
 	return s.GetRelay(ctx, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: id}})
 }
 
+// getEarningRelays returns the relays that request names.
+func (s *service) getEarningRelays(ctx context.Context, request *apiv1.ListEarningsRequest) (relays []*apiv1.Relay, err error) {
+	ids := request.RelayIds
+	if len(ids) == 0 {
+		ids = []uint32{request.RelayId}
+	} else if request.RelayId != 0 || len(ids) > rpc.MaxEarningsRelays || len(slices.Compact(slices.Sorted(slices.Values(ids)))) < len(ids) {
+		return nil, newError(connect.CodeInvalidArgument, "relay_ids has %d elements and relay_id is %d, expected at most %d distinct IDs and 0", len(ids), request.RelayId, rpc.MaxEarningsRelays)
+	}
+	relays = make([]*apiv1.Relay, len(ids))
+	for index := 0; index < len(ids) && err == nil; index++ {
+		relays[index], err = s.getRelayByID(ctx, ids[index])
+	}
+	return relays, err
+}
+
 func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsRequest) (*apiv1.ListEarningsResponse, error) {
 	if err := s.waitForPassedEpochs(ctx, request.Epochs); err != nil {
 		return nil, err
 	}
-	relay, err := s.getRelayByID(ctx, request.RelayId)
+	relays, err := s.getEarningRelays(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	calendar := s.getCalendar()
-	epochs := &apiv1.EpochRange{FirstEpoch: max(request.Epochs.GetFirstEpoch(), calendar.GetEpoch(relay.JoinedAtMs)), LastEpoch: request.Epochs.GetLastEpoch()}
-	earnings, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.Earning, uint64, error) {
-		listed, nextCursor, err := events.ListEarnings(relay, epochs, page)
-		if err != nil {
-			return nil, 0, err
+	joinEpochs := getRecords(relays, func(relay *apiv1.Relay) uint64 { return calendar.GetEpoch(relay.JoinedAtMs) })
+	epochs := &apiv1.EpochRange{FirstEpoch: max(request.Epochs.GetFirstEpoch(), slices.Min(joinEpochs)), LastEpoch: request.Epochs.GetLastEpoch()}
+	earnings, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) (selected []*apiv1.Earning, _ uint64, _ error) {
+		page.Size = max(1, page.Size/len(relays))
+		listed, nextCursor, err := events.ListEarnings(epochs, page, relays...)
+		epochCount := len(listed) / len(relays)
+		for index := 0; index < len(relays) && err == nil; index++ {
+			own := slices.DeleteFunc(listed[index*epochCount:][:epochCount], func(earning *apiv1.Earning) bool { return earning.Epoch < joinEpochs[index] })
+			var ejections []*apiv1.Case
+			if ejections, _, err = events.ListClosedCases(protocol.RelayID(relays[index].Id), apiv1.Verdict_VERDICT_EJECTED, archive.Page{Size: 1}); len(ejections) > 0 {
+				figures.MarkEjection(own, ejections[0], calendar)
+			}
+			selected = append(selected, own...)
 		}
-		ejections, _, err := events.ListClosedCases(protocol.RelayID(relay.Id), apiv1.Verdict_VERDICT_EJECTED, archive.Page{Size: 1})
-		if err == nil && len(ejections) > 0 {
-			figures.MarkEjection(listed, ejections[0], calendar)
-		}
-		return listed, nextCursor, err
+		return selected, nextCursor, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.ledger.read(func(ledger *state.State) {
-		if current := ledger.GetRelay(protocol.RelayID(relay.Id)); current != nil && current.ForfeitedPay != relay.ForfeitedPay {
-			err = newError(connect.CodeUnavailable, "relay %d forfeited pay during the query", relay.Id)
+		for _, relay := range relays {
+			if current := ledger.GetRelay(protocol.RelayID(relay.Id)); current != nil && current.ForfeitedPay != relay.ForfeitedPay {
+				err = newError(connect.CodeUnavailable, "relay %d forfeited pay during the query", relay.Id)
+			}
 		}
 	})
 	if !request.IncludeUnpaid {

@@ -14,6 +14,8 @@ const (
 	MaxQueryBytes = 16 << 10
 	// MaxQuotedKeys keeps a QuoteStreamsRequest within MaxQueryBytes.
 	MaxQuotedKeys = 400
+	// MaxEarningsRelays bounds ListEarningsRequest.relay_ids.
+	MaxEarningsRelays = 64
 	// MaxResponseBytes holds a settlement with its charges at ten times the full scale.
 	MaxResponseBytes = 64 << 20
 	// MaxBatchTransactions bounds the signature checks that one Submit call can cause.

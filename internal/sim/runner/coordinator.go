@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// streamsPerTransaction is below the ledger's limits on batch and transaction size.
-	streamsPerTransaction = 500
+	// streamsPerTransaction is the ledger's limit. The transactions are serial, because the plan fixes the streams' IDs.
+	streamsPerTransaction = 1000
 	// stalledCountTimeout is how long a count that is nearly complete may stand still before the run goes on without the
 	// machines that are missing.
 	stalledCountTimeout = 30 * time.Second

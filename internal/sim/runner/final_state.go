@@ -9,7 +9,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -90,21 +89,31 @@ func (c *coordinator) refreshChangedRelays(ctx context.Context, state *observer.
 	return group.Wait()
 }
 
+// readFinalState reads its parts concurrently. The sooner it ends, the fewer verdicts fall within it.
 func (c *coordinator) readFinalState(ctx context.Context) (*observer.FinalState, error) {
-	network, err := c.ledger.GetNetwork(ctx)
-	if err != nil {
-		return nil, err
-	}
-	state := &observer.FinalState{Status: network.Status}
-	if state.Relays, err = c.listRelays(ctx); err != nil {
-		return nil, err
-	}
-	for page, err := range client.IteratePages(ctx, c.ledger.ListStreams, &apiv1.ListStreamsRequest{Page: &apiv1.Page{Size: rpc.MaxPageSize}}) {
-		if err != nil {
-			return nil, err
+	state := new(observer.FinalState)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		network, err := c.ledger.GetNetwork(ctx)
+		if state.Status = network.GetStatus(); err == nil {
+			state.Relays, err = c.listRelays(ctx)
 		}
-		state.Streams = append(state.Streams, page.Streams...)
-	}
+		return err
+	})
+	group.Go(func() error {
+		for page, err := range client.IteratePages(ctx, c.ledger.ListStreams, &apiv1.ListStreamsRequest{}) {
+			if err != nil {
+				return err
+			}
+			state.Streams = append(state.Streams, page.Streams...)
+		}
+		return nil
+	})
+	group.Go(func() error { return c.readFinalBalances(ctx, state) })
+	return state, group.Wait()
+}
+
+func (c *coordinator) readFinalBalances(ctx context.Context, state *observer.FinalState) error {
 	var keys []identity.PublicKey
 	for index := range c.plan.Pool.Relays {
 		keys = append(keys, c.plan.GetOwnerKey(index).Public())
@@ -118,5 +127,5 @@ func (c *coordinator) readFinalState(ctx context.Context) (*observer.FinalState,
 	for _, balance := range balances[len(c.plan.Pool.Relays):] {
 		state.OtherBalances += balance
 	}
-	return state, err
+	return err
 }

@@ -23,6 +23,9 @@ import (
 // maxConcurrentRequests bounds the ledger requests that the runner has in flight for one list.
 const maxConcurrentRequests = 64
 
+// maxConcurrentBalanceReads leaves a few of a connection's 256 calls to the other reads of the final state.
+const maxConcurrentBalanceReads = 240
+
 // submitBody sends duplicate_request_fraction of the transactions twice, and checks that both results are the same.
 func (r *runner) submitBody(ctx context.Context, ledger *client.Client, signer identity.PrivateKey, body *apiv1.TransactionBody) (*apiv1.TransactionResult, error) {
 	signed, err := ledger.Sign(signer, body)
@@ -87,7 +90,7 @@ func (r *runner) readCounter(ctx context.Context, counter plan.Counter) (int, er
 func (r *runner) readBalances(ctx context.Context, keys []identity.PublicKey) ([]protocol.Amount, error) {
 	balances := make([]protocol.Amount, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
+	group.SetLimit(maxConcurrentBalanceReads)
 	for index, key := range keys {
 		group.Go(func() (err error) {
 			balances[index], err = r.ledger.GetBalance(ctx, key)
