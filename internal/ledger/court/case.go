@@ -48,14 +48,6 @@ func ListParticipants(record *apiv1.Case) []protocol.RelayID {
 	return slices.Compact(relayIDs)
 }
 
-// NeedsFlag reports whether a flag of the relay could still advance an open case: nothing else supports or has
-// confirmed the accusation, and the relay has not flagged it.
-func NeedsFlag(record *apiv1.Case, flaggerID protocol.RelayID) bool {
-	isConfirmed := slices.ContainsFunc(record.GetPanels(), isJury) ||
-		(len(record.GetPanels()) > 0 && record.GetNextPanelKind() == apiv1.PanelKind_PANEL_KIND_FIRST_JURY)
-	return !isConfirmed && !record.GetIsConfirmed() && !hasEvidence(record) && findFlag(record, flaggerID) == nil
-}
-
 // HasJury reports whether the case's current panel is a jury. record may be nil.
 func HasJury(record *apiv1.Case) bool { return isJury(GetCurrentPanel(record)) }
 

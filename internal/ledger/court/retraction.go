@@ -27,9 +27,3 @@ func IsRetraction(record *apiv1.Case, jurorID protocol.RelayID, ballot *apiv1.Ca
 	retraction := NewRetraction(record, jurorID)
 	return retraction != nil && retraction.EqualVT(ballot)
 }
-
-// HasPendingSuspension reports whether the votes so far would take a relay that is being sampled off its streams.
-func HasPendingSuspension(record *apiv1.Case) bool {
-	panel := GetCurrentPanel(record)
-	return isJury(panel) && panel.Task == taskSample && 2*countSeats(panel, (*apiv1.CastVote).GetIsUnreachable) > len(panel.Seats)
-}

@@ -22,14 +22,6 @@ func CreateFile(path string, content []byte) error {
 	return StreamNewFile(path, 0o600, newContentWriter(content))
 }
 
-// RemoveFile removes path, if it exists. On return the removal is synced.
-func RemoveFile(path string) error {
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return syncParent(path)
-}
-
 // StreamNewFile is CreateFile for content that write produces. After an error path does not exist.
 func StreamNewFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
