@@ -2,8 +2,6 @@ package identity
 
 import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
-
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // KeyCache keeps the decompressed form of recently used public keys, about 1.5 KB each, which saves a quarter of
@@ -13,9 +11,4 @@ type KeyCache struct{ verifier *cache.Verifier }
 // NewKeyCache returns an empty cache for up to capacity keys.
 func NewKeyCache(capacity int) KeyCache {
 	return KeyCache{verifier: cache.NewVerifier(cache.NewLRUCache(capacity))}
-}
-
-// Verify is PublicKey.Verify.
-func (c KeyCache) Verify(key PublicKey, domain Domain, network protocol.NetworkID, payload, signature []byte) bool {
-	return c.verifier.Verify(key[:], encodeSignedBytes(domain, network, payload), signature)
 }

@@ -13,11 +13,15 @@ const SignatureSize = ed25519.SignatureSize
 // Each package declares the domains of the values that it signs.
 type Domain string
 
-// The signed bytes are "streamjury/v1/" || domain || 0x00 || network ID || payload.
+const signedPrefix = "streamjury/v1/"
+
+// The signed bytes are signedPrefix || domain || 0x00 || network ID || payload.
 func encodeSignedBytes(domain Domain, network protocol.NetworkID, payload []byte) []byte {
-	const prefix = "streamjury/v1/"
-	encoded := make([]byte, 0, len(prefix)+len(domain)+1+len(network)+len(payload))
-	encoded = append(append(append(encoded, prefix...), domain...), 0)
+	return appendSignedBytes(make([]byte, 0, len(signedPrefix)+len(domain)+1+len(network)+len(payload)), domain, network, payload)
+}
+
+func appendSignedBytes(encoded []byte, domain Domain, network protocol.NetworkID, payload []byte) []byte {
+	encoded = append(append(append(encoded, signedPrefix...), domain...), 0)
 	return append(append(encoded, network[:]...), payload...)
 }
 

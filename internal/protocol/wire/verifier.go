@@ -2,7 +2,6 @@ package wire
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -17,7 +16,7 @@ const frameDomain identity.Domain = "stream-frame.3"
 const ProofSize = HeaderSize + ciphertextOffset + sha256.Size
 
 // publisherKeys is shared by all Verifiers, because one key signs many streams.
-var publisherKeys = identity.NewKeyCache(1024)
+var publisherKeys = identity.NewTableCache(1024, 64)
 
 // ErrInvalidSignature reports a frame or proof that the stream's publisher did not sign.
 var ErrInvalidSignature = errors.New("invalid publisher signature")
@@ -145,13 +144,6 @@ func (v *Verifier) VerifyProof(proof HeadProof) (Header, error) {
 		return Header{}, err
 	}
 	return v.verifySignature(header, Frame(proof), [sha256.Size]byte(proof[ProofSize-sha256.Size:]))
-}
-
-// AddToBatch queues the check of a frame that DecodeHeader accepts.
-func (v *Verifier) AddToBatch(batch identity.BatchVerifier, frame Frame) {
-	key, _ := v.selectKey(GetGeneration(protocol.Sequence(binary.BigEndian.Uint64(frame.Body()[firstSequenceOffset:]))))
-	signed := encodeSignedBytes(v.scope, frame, hashCiphertext(frame))
-	batch.Add(key, frameDomain, v.network, signed[:], frame.Body()[:streamOffset])
 }
 
 func (v *Verifier) verifySignature(header Header, frame Frame, digest [sha256.Size]byte) (Header, error) {

@@ -89,11 +89,6 @@ func TestSignatureCoversEveryByte(t *testing.T) {
 	forgedEnd[0] = byte(wire.TypeRunEnd)
 	_, err := verifier.VerifyFrame(forgedEnd)
 	require.ErrorIs(t, err, wire.ErrInvalidSignature)
-
-	batch := identity.NewBatchVerifier(identity.NewKeyCache(1))
-	verifier.AddToBatch(batch, signFrames()[1])
-	verifier.AddToBatch(batch, forgedEnd)
-	require.Equal(t, []bool{true, false}, batch.Verify())
 }
 
 func TestFrameIsBoundToItsNetworkAndScope(t *testing.T) {

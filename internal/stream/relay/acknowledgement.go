@@ -70,7 +70,7 @@ func (l *publisherLink) sendAck() {
 	for _, nonce := range l.pendingPongs {
 		output = append(output, wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: nonce})...)
 	}
-	if l.pendingPongs, l.unacknowledgedBytes = l.pendingPongs[:0], 0; len(output) > 0 {
+	if l.pendingPongs, l.unacknowledgedBytes, l.isAckDue = l.pendingPongs[:0], 0, false; len(output) > 0 {
 		l.sendFrames(output)
 	}
 }

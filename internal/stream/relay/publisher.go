@@ -34,6 +34,8 @@ type publisherLink struct {
 	// pendingAcks has the streams that the next Ack lists.
 	pendingAcks         map[protocol.StreamID]ackDetail
 	unacknowledgedBytes int
+	// isAckDue means that pendingAcks has news for the publisher, which waits for no timer.
+	isAckDue bool
 	// pendingPongs has the nonces of the unanswered Pings.
 	pendingPongs []uint64
 	// postedMutex guards postedAcks, which other goroutines have added for pendingAcks.
@@ -50,14 +52,6 @@ type publisherLink struct {
 	isSuspect atomic.Bool
 	// lateReceivedAtNs is when the link last delivered a late frame to a late log, as Unix time. It is read on any goroutine.
 	lateReceivedAtNs atomic.Int64
-}
-
-// receivedFrame is a signed frame that waits for the check of its signature.
-type receivedFrame struct {
-	stream *stream
-	route  *route
-	header wire.Header
-	frame  wire.Frame
 }
 
 func newPublisherLink(c *connection, key identity.PublicKey, attach wire.Frame) (role, error) {
@@ -105,23 +99,21 @@ func (l *publisherLink) handleFrames(frames []wire.Frame) error {
 	l.meanInterval += (now.Sub(l.receivedAt) - l.meanInterval) / 4
 	l.receivedAt, l.pingedAt = now, time.Time{}
 	l.isSuspect.Store(false)
-	for len(frames) > 0 {
-		signedCount := slices.IndexFunc(frames, func(frame wire.Frame) bool { return !frame.Type().IsSigned() })
-		if signedCount < 0 {
-			return l.receiveSignedFrames(frames)
-		}
-		if err := l.receiveSignedFrames(frames[:signedCount]); err != nil {
+	for _, frame := range frames {
+		if err := l.handleFrame(frame); err != nil {
 			return err
 		}
-		if err := l.handleControlFrame(frames[signedCount]); err != nil {
-			return err
-		}
-		frames = frames[signedCount+1:]
 	}
-	return nil
+	if l.isAckDue || l.unacknowledgedBytes >= maxUnacknowledgedBytes {
+		l.sendAck()
+	}
+	return l.checkPendingAckCount()
 }
 
-func (l *publisherLink) handleControlFrame(frame wire.Frame) error {
+func (l *publisherLink) handleFrame(frame wire.Frame) error {
+	if frame.Type().IsSigned() {
+		return l.receiveSignedFrame(frame)
+	}
 	switch frame.Type() {
 	case wire.TypeAttach:
 		return decodeAndHandle(frame, l.attachStreams)
@@ -181,62 +173,43 @@ func (st *stream) admitLink(added *publisherLink) {
 	}
 }
 
-// receiveSignedFrames verifies the frames of one read together. Forwarding an invalid one would be the relay's fault,
-// even though TLS shows that the publisher sent it.
-func (l *publisherLink) receiveSignedFrames(frames []wire.Frame) error {
-	sh := l.shard
-	received := sh.receivedFrames[:0]
-	defer func() {
-		clear(received)
-		sh.receivedFrames = received
-	}()
-	for _, frame := range frames {
-		header, err := frame.DecodeHeader()
-		if err != nil {
-			return err
-		}
-		l.pendingAcks[header.Stream] |= ackPlain
-		l.unacknowledgedBytes += len(frame)
-		if st := l.authorizeStream(header.Stream); st != nil {
-			received = append(received, receivedFrame{st, st.route.Load(), header, frame})
-		}
+// receiveSignedFrame verifies the signature, although TLS shows that the publisher sent the frame. Forwarding an invalid one
+// would be the relay's fault.
+func (l *publisherLink) receiveSignedFrame(frame wire.Frame) error {
+	header, err := frame.DecodeHeader()
+	if err != nil {
+		return err
 	}
-	for _, item := range received {
-		item.route.verifier.AddToBatch(sh.signatures, item.frame)
-	}
-	isAckDue := l.unacknowledgedBytes >= maxUnacknowledgedBytes
-	for index, isValid := range sh.signatures.Verify() {
-		detail := ackInvalidSignature
-		if item := received[index]; isValid && item.route.isKeyOfGeneration(l.key, item.header.GetRun().Generation) {
-			detail = l.appendFrame(received[index])
+	detail := ackPlain
+	if st := l.authorizeStream(header.Stream); st != nil {
+		assigned := st.route.Load()
+		if _, err := assigned.verifier.VerifyFrame(frame); err == nil && assigned.isKeyOfGeneration(l.key, header.GetRun().Generation) {
+			detail = l.appendFrame(st, assigned, header, frame)
 		} else {
-			sh.counters.InvalidFrameCount++
-		}
-		if detail != ackPlain {
-			l.pendingAcks[received[index].stream.id] |= detail
-			isAckDue = true
+			detail = ackInvalidSignature
+			l.shard.counters.InvalidFrameCount++
 		}
 	}
-	if isAckDue {
-		l.sendAck()
-	}
-	return l.checkPendingAckCount()
+	l.pendingAcks[header.Stream] |= detail
+	l.unacknowledgedBytes += len(frame)
+	l.isAckDue = l.isAckDue || detail != ackPlain
+	return nil
 }
 
-func (l *publisherLink) appendFrame(verified receivedFrame) ackDetail {
-	st := verified.stream
+// appendFrame takes a frame that the verifier of verifiedBy has accepted.
+func (l *publisherLink) appendFrame(st *stream, verifiedBy *route, header wire.Header, frame wire.Frame) ackDetail {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	if st.isClosed || st.route.Load().publisherKey != verified.route.publisherKey {
+	if st.isClosed || st.route.Load().publisherKey != verifiedBy.publisherKey {
 		return ackPlain
 	}
 	previousRun, previousPublisher := st.log.GetRun(), st.publisher
-	outcome := st.appendFrameLocked(verified.header, verified.frame, l, l.receivedAt)
-	st.lateLink.recordPublisherFrame(st.route.Load(), verified.header, outcome, l.receivedAt)
+	outcome := st.appendFrameLocked(header, frame, l, l.receivedAt)
+	st.lateLink.recordPublisherFrame(st.route.Load(), header, outcome, l.receivedAt)
 	if st.lateLink.isLogLate && st.lateLink.lateReceivedAt.Equal(l.receivedAt) {
 		l.lateReceivedAtNs.Store(l.receivedAt.UnixNano())
 	}
-	if verified.header.GetRun() != previousRun || previousPublisher != l || verified.header.Type == wire.TypeRunEnd {
+	if header.GetRun() != previousRun || previousPublisher != l || header.Type == wire.TypeRunEnd {
 		return ackWithProof
 	}
 	return ackPlain

@@ -23,12 +23,8 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/relay/admission"
 )
 
-const (
-	// maxShardCount exceeds the cores that one network interface keeps busy.
-	maxShardCount = 16
-	// cachedKeyCount is the number of publisher keys that stay decompressed.
-	cachedKeyCount = 256
-)
+// maxShardCount exceeds the cores that one network interface keeps busy.
+const maxShardCount = 16
 
 var errShuttingDown = newRefusal(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN, "relay is shutting down")
 
@@ -101,9 +97,8 @@ func (s *Server) startWorkers() (err error) {
 	if s.peerDialer, err = newPeerDialer(s.config); err != nil {
 		return err
 	}
-	keys := identity.NewKeyCache(cachedKeyCount)
 	for index := range min(runtime.GOMAXPROCS(0), maxShardCount) {
-		started, err := startShard(s, index, keys)
+		started, err := startShard(s, index)
 		if err != nil {
 			return err
 		}

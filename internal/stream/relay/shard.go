@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/stream/relay/eventloop"
 )
 
@@ -18,20 +17,17 @@ type shard struct {
 	fanOuts     map[*fanOut]struct{}
 	replay      replayQueue
 	delay       delayMeter
-	signatures  identity.BatchVerifier
-	// receivedFrames is scratch space.
-	receivedFrames []receivedFrame
-	counters       Counters
-	closeCounts    map[apiv1.CloseCode]uint64
+	counters    Counters
+	closeCounts map[apiv1.CloseCode]uint64
 }
 
-func startShard(server *Server, index int, keys identity.KeyCache) (*shard, error) {
+func startShard(server *Server, index int) (*shard, error) {
 	loop, err := eventloop.Start()
 	if err != nil {
 		return nil, err
 	}
 	sh := &shard{
-		Loop: loop, server: server, index: index, signatures: identity.NewBatchVerifier(keys),
+		Loop: loop, server: server, index: index,
 		connections: make(map[*connection]struct{}), publishers: make(map[*publisherLink]struct{}),
 		fanOuts: make(map[*fanOut]struct{}), closeCounts: make(map[apiv1.CloseCode]uint64),
 	}

@@ -1,0 +1,99 @@
+package identity
+
+import (
+	"crypto/sha512"
+	"sync"
+	"sync/atomic"
+
+	"filippo.io/edwards25519"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	// The base point's table has 480 KiB, and a key's 161 KiB (journal/signature-tables.md).
+	baseWindowBits, keyWindowBits = 8, 6
+	maxTermCount                  = scalarBits/baseWindowBits + scalarBits/keyWindowBits + 2
+	// tableThreshold valid signatures earn a key its table. They take ten times as long as building it, which bounds what
+	// any sequence of keys can waste.
+	tableThreshold = 256
+)
+
+var getBaseTable = sync.OnceValue(func() *pointTable { return newPointTable(edwards25519.NewGeneratorPoint(), baseWindowBits) })
+
+// TableCache verifies the signatures of busy keys in half of the time. It never changes a result, and is safe for
+// concurrent use.
+type TableCache struct {
+	keys *lru.Cache[PublicKey, *tabledKey]
+	// tableOwners is never read, so it evicts the oldest table. A key that is still busy soon earns another.
+	tableOwners *lru.Cache[*tabledKey, struct{}]
+}
+
+// tabledKey is a key that has made a valid signature, so it is canonical and not of small order.
+type tabledKey struct {
+	expanded   *ed25519.ExpandedPublicKey
+	validCount atomic.Int64
+	// negatedTable is nil below tableThreshold.
+	negatedTable atomic.Pointer[pointTable]
+}
+
+// NewTableCache returns an empty cache for keyCount keys of 1.5 KB, of which tableCount have a table. Both must be positive.
+func NewTableCache(keyCount, tableCount int) (c TableCache) {
+	c.keys, _ = lru.New[PublicKey, *tabledKey](keyCount)
+	c.tableOwners, _ = lru.NewWithEvict(tableCount, func(owner *tabledKey, _ struct{}) {
+		owner.negatedTable.Store(nil)
+		owner.validCount.Store(0)
+	})
+	return c
+}
+
+// Verify is PublicKey.Verify. A table only accepts; every other signature takes the general path.
+func (c TableCache) Verify(key PublicKey, domain Domain, network protocol.NetworkID, payload, signature []byte) bool {
+	known, isKnown := c.keys.Get(key)
+	if !isKnown {
+		expanded, err := ed25519.NewExpandedPublicKey(key[:])
+		if err != nil {
+			return false
+		}
+		known = &tabledKey{expanded: expanded}
+	}
+	if known.isExactSignature(key, domain, network, payload, signature) {
+		return true
+	}
+	if !ed25519.VerifyExpanded(known.expanded, encodeSignedBytes(domain, network, payload), signature) {
+		return false
+	}
+	if !isKnown {
+		c.keys.ContainsOrAdd(key, known)
+	} else if known.validCount.Add(1) == tableThreshold {
+		if point, err := new(edwards25519.Point).SetBytes(key[:]); err == nil {
+			known.negatedTable.Store(newPointTable(point.Negate(point), keyWindowBits))
+			c.tableOwners.Add(known, struct{}{})
+		}
+	}
+	return true
+}
+
+// isExactSignature reports whether k has a table, S is reduced, and R is the canonical encoding of [S]B - [h]A. That
+// implies the cofactored equation, and every signature of PrivateKey.Sign satisfies it.
+func (k *tabledKey) isExactSignature(key PublicKey, domain Domain, network protocol.NetworkID, payload, signature []byte) bool {
+	table := k.negatedTable.Load()
+	if table == nil || len(signature) != SignatureSize {
+		return false
+	}
+	var response, challenge edwards25519.Scalar
+	if _, err := response.SetCanonicalBytes(signature[32:]); err != nil {
+		return false
+	}
+	hashed := append(append(make([]byte, 0, 320), signature[:32]...), key[:]...) // It stays on the stack.
+	digest := sha512.Sum512(appendSignedBytes(hashed, domain, network, payload))
+	_, _ = challenge.SetUniformBytes(digest[:]) // It fails only for another length.
+	terms := termBuffers.Get().(*[maxTermCount]term)
+	defer termBuffers.Put(terms)
+	return encodeSum(table.appendTerms(getBaseTable().appendTerms(terms[:0], &response), &challenge)) == [32]byte(signature)
+}
+
+// termBuffers keeps 9 KiB off the stack of each goroutine that reads a connection.
+var termBuffers = sync.Pool{New: func() any { return new([maxTermCount]term) }}
