@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/cli/output"
 	"github.com/streamjury/streamjury/internal/daemon/relaynode"
 	"github.com/streamjury/streamjury/internal/platform/heapgoal"
+	"github.com/streamjury/streamjury/internal/platform/idle"
 	"github.com/streamjury/streamjury/internal/platform/monitor"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
@@ -82,6 +83,7 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 			})
 			health.SetReadinessCheck(node.CheckReadiness)
 			health.SetReady(true)
+			go idle.LimitThreads(ctx)
 		}
 		go heapgoal.Adjust(ctx, int64(config.Limits.TotalHistoryBytes))
 		return relaynode.Run(ctx, config)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/streamjury/streamjury/internal/daemon/relaynode"
+	"github.com/streamjury/streamjury/internal/platform/idle"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/stream/relay"
@@ -35,6 +36,7 @@ func runRelay(ctx context.Context, env *environment) error {
 				}
 			})
 			tasks.Go(func() { runDropper(ctx, env, node, behavior) })
+			tasks.Go(func() { idle.LimitThreads(ctx) })
 			env.signalReady()
 		},
 	}

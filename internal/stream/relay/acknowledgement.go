@@ -71,6 +71,7 @@ func (l *publisherLink) sendAck() {
 		output = append(output, wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: nonce})...)
 	}
 	if l.pendingPongs, l.unacknowledgedBytes, l.isAckDue = l.pendingPongs[:0], 0, false; len(output) > 0 {
+		l.ackedAt = l.shard.server.config.Now()
 		l.sendFrames(output)
 	}
 }

@@ -36,6 +36,7 @@ type publisherLink struct {
 	unacknowledgedBytes int
 	// isAckDue means that pendingAcks has news for the publisher, which waits for no timer.
 	isAckDue bool
+	ackedAt  time.Time
 	// pendingPongs has the nonces of the unanswered Pings.
 	pendingPongs []uint64
 	// postedMutex guards postedAcks, which other goroutines have added for pendingAcks.
@@ -106,6 +107,9 @@ func (l *publisherLink) handleFrames(frames []wire.Frame) error {
 	}
 	if l.isAckDue || l.unacknowledgedBytes >= maxUnacknowledgedBytes {
 		l.sendAck()
+	} else if len(l.pendingAcks) > 0 && now.Sub(l.ackedAt) >= maintenanceInterval {
+		l.ackedAt = now
+		l.shard.Post(l.sendAck) // It follows the deliveries, and carries TCP's acknowledgement.
 	}
 	return l.checkPendingAckCount()
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/platform/idle"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
@@ -192,17 +193,11 @@ func (s *Server) listStreams() []*stream {
 }
 
 func (s *Server) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	var meter bandwidthMeter
-	for tickCount := 0; ; tickCount++ {
-		select {
-		case <-s.ctx.Done():
-			return
-		case dueAt := <-ticker.C:
-			for _, sh := range s.shards {
-				sh.delay.sendProbe(dueAt, sh.Post)
-			}
+	tickCount := 0
+	idle.RunTicker(s.ctx, maintenanceInterval, func(dueAt time.Time) {
+		for _, sh := range s.shards {
+			sh.delay.sendProbe(dueAt, sh.Post)
 		}
 		for _, sh := range s.shards {
 			sh.Execute(sh.checkPublishers)
@@ -213,11 +208,12 @@ func (s *Server) runMaintenance() {
 			}
 			s.shedTraffic(&meter)
 		}
+		tickCount++
 		now := s.config.Now()
 		for _, st := range s.listStreams() {
 			if isExpired := st.checkTimeouts(now); isExpired {
 				s.removeExpiredStream(st, now)
 			}
 		}
-	}
+	})
 }

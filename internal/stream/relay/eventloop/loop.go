@@ -19,6 +19,8 @@ const (
 	// yieldInterval is how long a Loop runs before it lets other goroutines run. Yielding wakes an idle thread, which
 	// would cost more than a short turn.
 	yieldInterval = 500 * time.Microsecond
+	// busyThreshold is how long a Loop runs before it needs the runtime's monitor thread, which polls other sockets after 10 ms.
+	busyThreshold = 5 * time.Millisecond
 )
 
 // Socket is the sending side of a connection. Its methods must run on its Loop, and never block or call the Handler.
@@ -115,13 +117,14 @@ func (l *Loop) Post(task func()) {
 func (l *Loop) Continue(rest func()) { l.continuation = rest }
 
 func (l *Loop) runUntilIdle() {
-	for yieldedAt, isBusy := time.Now(), false; ; {
+	startedAt := time.Now()
+	for yieldedAt := startedAt; ; {
 		l.taskMutex.Lock()
 		l.isAwake = true
 		l.taskMutex.Unlock()
 
 		l.mutex.Lock()
-		hadEvents := l.poller.handleEvents(isBusy)
+		hadEvents := l.poller.handleEvents(yieldedAt.Sub(startedAt) >= busyThreshold)
 		task := l.takeTask()
 		if task != nil {
 			task()
@@ -132,7 +135,7 @@ func (l *Loop) runUntilIdle() {
 		}
 		if time.Since(yieldedAt) >= yieldInterval {
 			runtime.Gosched() // On one core, handshakes and the auditor run here.
-			yieldedAt, isBusy = time.Now(), true
+			yieldedAt = time.Now()
 		}
 	}
 }

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package idle
+
+import (
+	"context"
+	"time"
+)
+
+// LimitThreads has an effect only on Linux.
+func LimitThreads(context.Context) {}
+
+// RunTicker calls handleTick at each interval until ctx ends, with the time at which the tick was due.
+func RunTicker(ctx context.Context, interval time.Duration, handleTick func(dueAt time.Time)) {
+	runGoTicker(ctx, interval, handleTick)
+}

@@ -1,0 +1,44 @@
+package idle
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// readingInterval is user CPU time, so an idle process is not woken to measure itself, and a burst is seen within two intervals.
+const readingInterval = 10 * time.Millisecond
+
+// LimitThreads lowers GOMAXPROCS to 1 while the process is not busy, until ctx ends. Only the owner of the process may call it,
+// after everything that sizes itself by GOMAXPROCS has started.
+func LimitThreads(ctx context.Context) {
+	threadCount, signals := runtime.GOMAXPROCS(0), make(chan os.Signal, 1)
+	if threadCount == 1 {
+		return
+	}
+	signal.Notify(signals, unix.SIGVTALRM)
+	defer signal.Stop(signals)
+	// Without the timer no signal arrives, and the process keeps its threads.
+	_, _ = unix.Setitimer(unix.ItimerVirtual, unix.MakeItimerval(readingInterval, readingInterval))
+	defer func() {
+		_, _ = unix.Setitimer(unix.ItimerVirtual, unix.Itimerval{})
+		runtime.GOMAXPROCS(threadCount)
+	}()
+	for meter := new(loadMeter); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signals:
+		}
+		var cpuTime unix.Timespec
+		if unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime) != nil || meter.recordReading(time.Now(), time.Duration(cpuTime.Nano())) {
+			runtime.GOMAXPROCS(threadCount)
+		} else {
+			runtime.GOMAXPROCS(1)
+		}
+	}
+}
