@@ -7,8 +7,7 @@ import (
 	"time"
 )
 
-// LimitThreads has an effect only on Linux.
-func LimitThreads(context.Context) {}
+func limitThreads(context.Context, time.Duration) {}
 
 // RunTicker calls handleTick at each interval until ctx ends, with the time at which the tick was due.
 func RunTicker(ctx context.Context, interval time.Duration, handleTick func(dueAt time.Time)) {

@@ -2,7 +2,10 @@
 // and the Go runtime wakes several for each event and timer (journal/idle-relay.md).
 package idle
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// busyShare of one core is the load from which work begins to queue on a single thread.
@@ -11,15 +14,20 @@ const (
 	busyDuration = 10 * time.Second
 )
 
+// LimitThreads lowers GOMAXPROCS to 1 while the process is not busy, until ctx ends. Only the owner of the process may call it,
+// after everything that sizes itself by GOMAXPROCS has started. It has an effect only on Linux.
+func LimitThreads(ctx context.Context) { limitThreads(ctx, busyDuration) }
+
 // loadMeter decides from readings of the process's CPU time whether it needs more than one thread.
 type loadMeter struct {
+	busyDuration      time.Duration
 	readAt, busyUntil time.Time
 	cpuTime           time.Duration
 }
 
 func (m *loadMeter) recordReading(now time.Time, cpuTime time.Duration) (isBusy bool) {
 	if m.readAt.IsZero() || (cpuTime-m.cpuTime).Seconds() >= busyShare*now.Sub(m.readAt).Seconds() {
-		m.busyUntil = now.Add(busyDuration)
+		m.busyUntil = now.Add(m.busyDuration)
 	}
 	m.readAt, m.cpuTime = now, cpuTime
 	return now.Before(m.busyUntil)

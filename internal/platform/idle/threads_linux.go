@@ -13,9 +13,7 @@ import (
 // readingInterval is user CPU time, so an idle process is not woken to measure itself, and a burst is seen within two intervals.
 const readingInterval = 10 * time.Millisecond
 
-// LimitThreads lowers GOMAXPROCS to 1 while the process is not busy, until ctx ends. Only the owner of the process may call it,
-// after everything that sizes itself by GOMAXPROCS has started.
-func LimitThreads(ctx context.Context) {
+func limitThreads(ctx context.Context, busyDuration time.Duration) {
 	threadCount, signals := runtime.GOMAXPROCS(0), make(chan os.Signal, 1)
 	if threadCount == 1 {
 		return
@@ -28,7 +26,7 @@ func LimitThreads(ctx context.Context) {
 		_, _ = unix.Setitimer(unix.ItimerVirtual, unix.Itimerval{})
 		runtime.GOMAXPROCS(threadCount)
 	}()
-	for meter := new(loadMeter); ; {
+	for meter := (loadMeter{busyDuration: busyDuration}); ; {
 		select {
 		case <-ctx.Done():
 			return

@@ -68,7 +68,7 @@ func (sub *subscriber) isUnmetered() bool {
 	return limit > 0 && (limit <= ticket.FirstBatchLimit && !sub.access.isBestEffort || sub.isPaused() || sub.firstMode == nil && !sub.isLive)
 }
 
-// recordDemand runs once between two measurements.
+// recordDemand runs once between two measurements, unless the stream has had no frame.
 func (sub *subscriber) recordDemand() {
 	sub.stream.mutex.Lock()
 	defer sub.stream.mutex.Unlock()

@@ -28,7 +28,9 @@ type role interface {
 	start() error
 	handleFrames(frames []wire.Frame) error
 	handleWritable()
-	checkTimeouts(now time.Time) error
+	// checkTimeouts returns when it is needed again, or now for the next check. Before that it is called only after
+	// requestCheck or requestAllChecks.
+	checkTimeouts(now time.Time) (nextAt time.Time, err error)
 	// stop is called once, also after a failed start.
 	stop()
 }
@@ -43,6 +45,7 @@ type connection struct {
 	quota         *eventloop.InputQuota
 	// hasSentClose is set by the Close frame, after which no frame is sent or handled.
 	hasSentClose, isReleased bool
+	isCheckDue               bool
 }
 
 // refusal is an error that ends a connection with a specific close code.
@@ -86,15 +89,16 @@ func decodeAndHandle[Body any, Pointer interface {
 // refusedRole is the role of a client whose first frame was not authorized.
 type refusedRole struct{ cause error }
 
-func (r refusedRole) start() error                    { return r.cause }
-func (r refusedRole) handleFrames([]wire.Frame) error { return r.cause }
-func (r refusedRole) handleWritable()                 {}
-func (r refusedRole) checkTimeouts(time.Time) error   { return r.cause }
-func (r refusedRole) stop()                           {}
+func (r refusedRole) start() error                                   { return r.cause }
+func (r refusedRole) handleFrames([]wire.Frame) error                { return r.cause }
+func (r refusedRole) handleWritable()                                {}
+func (r refusedRole) checkTimeouts(now time.Time) (time.Time, error) { return now, r.cause }
+func (r refusedRole) stop()                                          {}
 
 func (c *connection) HandleOpen(socket eventloop.Socket) {
 	c.socket = socket
 	c.shard.connections[c] = struct{}{}
+	c.requestCheck()
 	if err := c.role.start(); err != nil {
 		c.closeWithReason(err)
 	}

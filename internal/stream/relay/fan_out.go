@@ -20,7 +20,9 @@ type fanOut struct {
 	feeds []*feed
 	// oldestCursor is at most the cursor of every live feed.
 	oldestCursor atomic.Uint64
-	isScheduled  atomic.Bool
+	// hasCursorMoved is false while oldestCursor is exact.
+	hasCursorMoved bool
+	isScheduled    atomic.Bool
 	// task is startPass, bound once.
 	task func()
 	// remainingCount is the number of leading feeds that the current pass has not flushed.
@@ -67,6 +69,7 @@ func (st *stream) removeFeedLocked(f *feed) {
 		return
 	}
 	lastIndex := len(group.feeds) - 1
+	group.hasCursorMoved = true
 	group.feeds[f.index] = group.feeds[lastIndex]
 	group.feeds[f.index].index = f.index
 	group.feeds[lastIndex] = nil
@@ -125,4 +128,5 @@ func (g *fanOut) publishOldestCursor() {
 		}
 	}
 	g.oldestCursor.Store(uint64(oldest))
+	g.hasCursorMoved = false
 }

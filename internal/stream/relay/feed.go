@@ -132,6 +132,8 @@ func (f *feed) handleWritable() { f.flush() }
 
 // flush sends what is due. After about one chunk it leaves the rest to a later turn, so that no feed delays the others.
 func (f *feed) flush() {
+	f.requestCheck()
+	f.fanOut.hasCursorMoved = true
 	for sentBytes := 0; !f.hasSentClose; {
 		if sentBytes >= relaycore.MaxChunkBytes {
 			f.fanOut.schedule()

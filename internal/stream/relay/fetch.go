@@ -105,6 +105,6 @@ func (f *fetch) handleFrames(frames []wire.Frame) error {
 	return nil
 }
 
-func (f *fetch) checkTimeouts(now time.Time) error {
-	return cmp.Or(f.feed.checkTimeouts(now), f.stream.route.Load().authorizePeer(f.id.key, f.id.isRange))
+func (f *fetch) checkTimeouts(now time.Time) (time.Time, error) {
+	return now, cmp.Or(f.feed.checkTimeouts(now), f.stream.route.Load().authorizePeer(f.id.key, f.id.isRange))
 }

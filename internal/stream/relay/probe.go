@@ -127,9 +127,9 @@ func (p *pendingProbe) handleFrames(frames []wire.Frame) error {
 
 func (p *pendingProbe) handleWritable() {}
 
-func (p *pendingProbe) checkTimeouts(now time.Time) error {
+func (p *pendingProbe) checkTimeouts(now time.Time) (time.Time, error) {
 	if now.After(p.deadline) {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "no receipt within %s", probeTimeout)
+		return now, newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "no receipt within %s", probeTimeout)
 	}
-	return nil
+	return now, nil
 }

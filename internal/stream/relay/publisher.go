@@ -229,9 +229,10 @@ func (l *publisherLink) checkLiveness(now time.Time) {
 	}
 }
 
-func (l *publisherLink) checkTimeouts(now time.Time) error {
-	if timeout := l.shard.server.config.getPublisherTimeout(); now.Sub(l.authorizedAt) > timeout {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "no frame for a stream of publisher key %s in %s", l.key, timeout)
+func (l *publisherLink) checkTimeouts(now time.Time) (time.Time, error) {
+	timeout := l.shard.server.config.getPublisherTimeout()
+	if now.Sub(l.authorizedAt) > timeout {
+		return now, newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "no frame for a stream of publisher key %s in %s", l.key, timeout)
 	}
-	return nil
+	return l.authorizedAt.Add(timeout), nil
 }

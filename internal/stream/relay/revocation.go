@@ -31,12 +31,16 @@ func (s *Server) SetRevocations(sponsors map[protocol.SponsorID]*apiv1.Sponsor) 
 	if previous := s.revocations.lists.Load(); previous != nil { // The streams of a sponsor that has left may still drain.
 		lists = maps.Clone(*previous)
 	}
+	hasChanged := false
 	for id, sponsor := range sponsors {
-		if lists[id] != nil || len(sponsor.GetRevocations()) > 0 {
-			lists[id] = lists[id].Update(sponsor.GetRevocations())
+		if previous := lists[id]; previous != nil || len(sponsor.GetRevocations()) > 0 {
+			lists[id] = previous.Update(sponsor.GetRevocations())
+			hasChanged = hasChanged || lists[id].GetVersion() != previous.GetVersion()
 		}
 	}
-	s.revocations.lists.Store(&lists)
+	if s.revocations.lists.Store(&lists); hasChanged {
+		s.requestAllChecks()
+	}
 }
 
 // checkRevocation tests granted against the keys after checkedVersion, and returns the version for the next call.

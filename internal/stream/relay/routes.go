@@ -94,17 +94,20 @@ func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error)
 	if err != nil {
 		return access{}, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
 	}
-	return granted, r.checkAccess(granted, now)
+	_, err = r.checkAccess(granted, now)
+	return granted, err
 }
 
-func (r *route) checkAccess(granted access, now time.Time) error {
+func (r *route) checkAccess(granted access, now time.Time) (endAt time.Time, err error) {
 	switch {
 	case !now.Before(granted.expiry):
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "ticket expired at %s", granted.expiry.UTC().Format(time.RFC3339))
-	case granted.serviceKey == r.serviceKey, granted.serviceKey == r.previousServiceKey && now.Before(r.previousServiceKeyExpiry):
-		return nil
+		return now, newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "ticket expired at %s", granted.expiry.UTC().Format(time.RFC3339))
+	case granted.serviceKey == r.serviceKey:
+		return granted.expiry, nil
+	case granted.serviceKey == r.previousServiceKey && now.Before(r.previousServiceKeyExpiry):
+		return slices.MinFunc([]time.Time{granted.expiry, r.previousServiceKeyExpiry}, time.Time.Compare), nil
 	default:
-		return newReplacedKeyRefusal(granted)
+		return now, newReplacedKeyRefusal(granted)
 	}
 }
 
@@ -138,6 +141,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.requestAllChecks()
 	s.declaredCapacity = int(protocol.GetRelayCapacity(declaredCapacity))
 	for id, st := range s.streams {
 		if r := assigned[id]; r != nil && !st.canContinue(r) {

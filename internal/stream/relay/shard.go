@@ -15,6 +15,7 @@ type shard struct {
 	connections map[*connection]struct{}
 	publishers  map[*publisherLink]struct{}
 	fanOuts     map[*fanOut]struct{}
+	checks      connectionChecks
 	replay      replayQueue
 	delay       delayMeter
 	counters    Counters
@@ -41,18 +42,6 @@ func (sh *shard) checkPublishers() {
 	for link := range sh.publishers {
 		link.checkLiveness(sh.server.config.Now())
 		link.sendAck()
-	}
-}
-
-func (sh *shard) checkConnections() {
-	now := sh.server.config.Now()
-	for c := range sh.connections {
-		if err := c.role.checkTimeouts(now); err != nil {
-			c.closeWithReason(err)
-		}
-	}
-	for group := range sh.fanOuts {
-		group.publishOldestCursor()
 	}
 }
 

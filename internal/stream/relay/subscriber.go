@@ -171,13 +171,18 @@ func (sub *subscriber) stop() {
 	}
 }
 
-func (sub *subscriber) checkTimeouts(now time.Time) (err error) {
+func (sub *subscriber) checkTimeouts(now time.Time) (nextAt time.Time, err error) {
 	sub.recordDemand()
-	if sub.socket.IsBlocked() {
+	isBlocked := sub.socket.IsBlocked()
+	if isBlocked {
 		sub.stream.recordBacklog(now)
 	}
+	nextAt, accessErr := sub.stream.route.Load().checkAccess(sub.access, now)
+	if isBlocked || !sub.laggedAt.IsZero() {
+		nextAt = now
+	}
 	sub.revocationVersion, err = sub.stream.checkRevocation(sub.access, sub.revocationVersion, now)
-	return cmp.Or(err, sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now), sub.updateAdmission())
+	return nextAt, cmp.Or(err, sub.feed.checkTimeouts(now), accessErr, sub.updateAdmission())
 }
 
 func (sub *subscriber) handleFrames(frames []wire.Frame) error {

@@ -1,0 +1,69 @@
+package idle
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProcessIsBusyFromOneReadingAboveItsShare(t *testing.T) {
+	meter := loadMeter{busyDuration: busyDuration}
+	now, cpuTime := time.Unix(1, 0), time.Duration(0)
+	advance := func(elapsed, used time.Duration) bool {
+		now, cpuTime = now.Add(elapsed), cpuTime+used
+		return meter.recordReading(now, cpuTime)
+	}
+	require.True(t, advance(0, 0))
+	require.False(t, advance(busyDuration, time.Second))
+	require.True(t, advance(40*time.Millisecond, 10*time.Millisecond))
+	require.True(t, advance(busyDuration-time.Millisecond, 0))
+	require.False(t, advance(time.Millisecond, 0))
+}
+
+func TestThreadsFollowTheLoadAndAreRestored(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("LimitThreads has an effect only on Linux")
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		limitThreads(ctx, 100*time.Millisecond)
+	}()
+	waitForThreadCount := func(expected int, pause time.Duration) {
+		for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) != expected; time.Sleep(pause) {
+			require.True(t, time.Now().Before(deadline), "GOMAXPROCS is not %d", expected)
+			for startedAt := time.Now(); time.Since(startedAt) < time.Millisecond; {
+				continue
+			}
+		}
+	}
+	waitForThreadCount(1, 20*time.Millisecond)
+	waitForThreadCount(3, 0)
+	waitForThreadCount(1, 20*time.Millisecond)
+	cancel()
+	<-done
+	require.Equal(t, 3, runtime.GOMAXPROCS(0))
+}
+
+func TestTickerReportsMissedTicksOnceAndEnds(t *testing.T) {
+	const interval = 5 * time.Millisecond
+	for _, runTicker := range []func(context.Context, time.Duration, func(time.Time)){RunTicker, runGoTicker} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var dueTimes []time.Time
+		runTicker(ctx, interval, func(dueAt time.Time) {
+			require.False(t, time.Now().Before(dueAt))
+			if dueTimes = append(dueTimes, dueAt); len(dueTimes) == 1 {
+				time.Sleep(10 * interval)
+			} else if len(dueTimes) == 3 {
+				cancel()
+			}
+		})
+		cancel()
+		require.Greater(t, dueTimes[2].Sub(dueTimes[0]), 9*interval)
+	}
+}
