@@ -130,6 +130,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A jury has ejected {{ $labels.instance }}. Run `streamjury relay show`."
+      - alert: RelayLinkLosesPackets
+        expr: streamjury_relay_link_loss_ratio > 0.02
+        labels: {severity: critical}
+        annotations:
+          summary: "The link of {{ $labels.instance }} loses {{ $value | humanizePercentage }} of its packets."
+      - alert: RelaySkipsMessages
+        expr: streamjury_relay_self_loss_ratio > 0.01
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} skips {{ $value | humanizePercentage }} of its messages, which can cost half of its stake."
+      - alert: RelayInAutoMaintenance
+        expr: streamjury_relay_auto_maintenance == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has left its streams to protect its stake, and is unpaid. Its log says why."
       - alert: RelayNotActive
         expr: streamjury_relay_active == 0
         for: 10m

@@ -14,6 +14,32 @@ tests:
           - exp_labels: {instance: relay, severity: critical}
             exp_annotations: {summary: "A jury has ejected relay. Run `streamjury relay show`."}
 
+  - name: a relay's own loss alerts at the first scrape, and one lost ping in a hundred does not
+    interval: 15s
+    input_series:
+      - {series: 'streamjury_relay_link_loss_ratio{instance="lossy"}', values: 0 0.1}
+      - {series: 'streamjury_relay_link_loss_ratio{instance="healthy"}', values: 0 0.01}
+      - {series: 'streamjury_relay_self_loss_ratio{instance="skipping"}', values: 0 0.035}
+      - {series: 'streamjury_relay_self_loss_ratio{instance="healthy"}', values: 0 0}
+      - {series: 'streamjury_relay_auto_maintenance{instance="lossy"}', values: 0 1}
+      - {series: 'streamjury_relay_auto_maintenance{instance="healthy"}', values: 0 0}
+    alert_rule_test:
+      - alertname: RelayLinkLosesPackets
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {instance: lossy, severity: critical}
+            exp_annotations: {summary: "The link of lossy loses 10% of its packets."}
+      - alertname: RelaySkipsMessages
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {instance: skipping, severity: critical}
+            exp_annotations: {summary: "skipping skips 3.5% of its messages, which can cost half of its stake."}
+      - alertname: RelayInAutoMaintenance
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {instance: lossy, severity: critical}
+            exp_annotations: {summary: "lossy has left its streams to protect its stake, and is unpaid. Its log says why."}
+
   - name: a wrong address alerts, and the first check after a start does not
     interval: 15s
     input_series:

@@ -87,6 +87,8 @@ type modelRelay struct {
 	// The probabilities that it skips a delivery, sends one after lateDelay, and refuses a subscription.
 	skipRate, lateRate, refusalRate float64
 	lateDelay                       time.Duration
+	// skipRate applies from skipsFrom on.
+	skipsFrom time.Duration
 }
 
 func (r modelRelay) getArrivalTime(stream modelStream, index int) time.Duration {
@@ -286,7 +288,7 @@ func (m *sampleModel) scheduleFrame(feed *modelFeed) {
 	m.scheduleFeedEvent(feed, max(at, m.now), func(feed *modelFeed) {
 		feed.frameIndex = index
 		_, isSkipped := findRange(feed.relay.skips, m.stream.getPublishTime(index))
-		if header.MessageCount == 0 || !isSkipped && m.random.Float64() >= feed.relay.skipRate {
+		if header.MessageCount == 0 || !isSkipped && (m.random.Float64() >= feed.relay.skipRate || m.now < feed.relay.skipsFrom) {
 			m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkFrame, Header: header})
 		}
 		m.scheduleFrame(feed)

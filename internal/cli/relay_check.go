@@ -20,6 +20,7 @@ import (
 	"github.com/streamjury/streamjury/internal/daemon/relaynode"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
@@ -186,7 +187,11 @@ func (c *relayCheckCommand) checkDescriptors(s *session, capacity int) (finding 
 	if minLimit := capacity + spareDescriptorCount; limit < float64(minLimit) {
 		return "", fmt.Errorf("the daemon may open %.0f files, expected %d; raise LimitNOFILE or `ulimit -n`, or lower --capacity", limit, minLimit)
 	}
-	return fmt.Sprintf("the daemon may open %.0f files", limit), nil
+	finding = fmt.Sprintf("the daemon may open %.0f files", limit)
+	if safeLimit := capacity + spareDescriptorCount + rules.AuditConnectionCount; limit < float64(safeLimit) {
+		finding += fmt.Sprintf("; raise that to %d, and leave max_connections unset, so that a flood of auditors displaces nobody", safeLimit)
+	}
+	return finding, nil
 }
 
 // queryRelayMonitor passes readBody the answer of the running relay's monitor to a request for path.

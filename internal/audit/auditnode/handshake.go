@@ -10,6 +10,7 @@ import (
 	"gonum.org/v1/gonum/stat/sampleuv"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
@@ -67,33 +68,42 @@ func (a *auditor) dialRelay(ctx context.Context, record *apiv1.Relay) error {
 	return nil
 }
 
-func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) audit.SurveyEnded {
-	snapshot, ended := a.View.GetSnapshot(), audit.SurveyEnded{Accused: survey.Accused}
-	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	membership, err := a.Client.GetMembership(queryContext, protocol.Epoch(snapshot.Status.GetEpoch()))
+// DrawRelays returns up to count distinct members of epoch, at random by stake. It omits excluded and the long absent.
+func DrawRelays(ctx context.Context, ledger *client.Client, epoch protocol.Epoch, count int, excluded ...protocol.RelayID) (drawn []protocol.RelayID, err error) {
+	membership, err := ledger.GetMembership(ctx, epoch)
 	if err != nil || len(membership.GetRelayIds()) == 0 {
-		return ended
+		return nil, err
 	}
 	weights := make([]float64, len(membership.GetRelayIds()))
 	for index, relay := range membership.GetRelayIds() {
 		_, isLongAbsent := slices.BinarySearch(membership.GetLongAbsentRelayIds(), relay)
-		if relay != uint32(survey.Accused) && relay != snapshot.Relay.GetId() && !isLongAbsent {
+		if !slices.Contains(excluded, protocol.RelayID(relay)) && !isLongAbsent {
 			weights[index] = float64(membership.GetStakes()[index])
 		}
 	}
-	members, results, drawnCount := sampleuv.NewWeighted(weights, nil), make(chan error), 0
-	for index, isDrawn := members.Take(); isDrawn && drawnCount < survey.Count; index, isDrawn = members.Take() {
-		drawnCount++
+	members := sampleuv.NewWeighted(weights, nil)
+	for index, isDrawn := members.Take(); isDrawn && len(drawn) < count; index, isDrawn = members.Take() {
+		drawn = append(drawn, protocol.RelayID(membership.GetRelayIds()[index]))
+	}
+	return drawn, nil
+}
+
+func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) audit.SurveyEnded {
+	snapshot, ended, results := a.View.GetSnapshot(), audit.SurveyEnded{Accused: survey.Accused}, make(chan error)
+	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	// An unavailable membership leaves both counts at 0.
+	drawn, _ := DrawRelays(queryContext, a.Client, protocol.Epoch(snapshot.Status.GetEpoch()), survey.Count, survey.Accused, protocol.RelayID(snapshot.Relay.GetId()))
+	for _, relay := range drawn {
 		go func() {
-			record, err := a.fetchRelay(ctx, protocol.RelayID(membership.GetRelayIds()[index]))
+			record, err := a.fetchRelay(ctx, relay)
 			if err == nil {
 				err = a.dialControl(ctx, record)
 			}
 			results <- err
 		}()
 	}
-	for range drawnCount {
+	for range drawn {
 		if err := <-results; err == nil {
 			ended.AttemptCount++
 		} else if errors.Is(err, errUnreachable) {

@@ -27,6 +27,8 @@ type ProbeSender func(context.Context, protocol.StreamID, protocol.RelayID, prot
 type Relay struct {
 	auditor     *auditor
 	peer, juror *coreLoop
+	// self is nil without EnableSelfSamples.
+	self *coreLoop
 }
 
 // NewRelay opens no connection.
@@ -82,6 +84,9 @@ func (r *Relay) runCores(ctx context.Context, relayID uint32) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.peer.runCore(ctx, audit.NewPeer(a.newCoreConfig(self))) })
 	tasks.Go(func() { r.juror.runCore(ctx, audit.NewJuror(a.newCoreConfig(self))) })
+	if r.self != nil {
+		tasks.Go(func() { r.self.runCore(ctx, audit.NewSelf(a.newCoreConfig(self))) })
+	}
 	tasks.Go(func() { r.followPeers(ctx, self) })
 	tasks.Go(func() { r.followCases(ctx, self) })
 	tasks.Go(func() { r.announceRestart(ctx) })
@@ -99,6 +104,9 @@ func (r *Relay) announceRestart(ctx context.Context) {
 func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {
 	readDeliveries := func(ctx context.Context, snapshot *view.Snapshot) (audit.NetworkUpdated, error) {
 		own, err := r.auditor.Client.GetAuditTarget(ctx, self)
+		if err == nil && r.self != nil {
+			r.self.sendEvent(ctx, audit.TargetFetched{Relay: self, Target: own})
+		}
 		return sumDeliveries(snapshot, own, r.auditor.forwarder), err
 	}
 	r.auditor.followNetwork(ctx, r.peer, readDeliveries, func(snapshot *view.Snapshot) []audit.Position {

@@ -45,12 +45,14 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	a.meter.samples.Inc()
 	a.meter.runningSamples.Inc()
 	defer a.meter.runningSamples.Dec()
-	endMeasurement := a.delays.startMeasurement()
-	defer func() {
-		if endMeasurement() > time.Duration(sample.Stream.GetDeadlineMs())*time.Millisecond/delayDivisor {
-			sample.DiscardDowntime()
-		}
-	}()
+	if len(sample.Ticket.Controls) > 0 { // No downtime counts without a control.
+		endMeasurement := a.delays.startMeasurement()
+		defer func() {
+			if endMeasurement() > time.Duration(sample.Stream.GetDeadlineMs())*time.Millisecond/delayDivisor {
+				sample.DiscardDowntime()
+			}
+		}()
+	}
 	var isAnswered bool
 	defer func() { a.recordSampleAnswer(isAnswered) }()
 	run := &sampleRun{

@@ -12,6 +12,10 @@ import (
 // replicaProbeCount probes miss one of two replicas behind a random load balancer once in 256 checks.
 const replicaProbeCount = 8
 
+func newEndpoint(record *apiv1.Relay) *apiv1.RelayEndpoint {
+	return &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()}
+}
+
 // ProbeAddress completes a handshake with the node key at the endpoint's address. instanceID is random for each start of
 // a daemon, and 0 if the connection ended without it.
 func ProbeAddress(ctx context.Context, dial transport.DialFunc, endpoint *apiv1.RelayEndpoint) (instanceID uint64, err error) {
@@ -21,6 +25,11 @@ func ProbeAddress(ctx context.Context, dial transport.DialFunc, endpoint *apiv1.
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
+	return exchangePing(connection)
+}
+
+// exchangePing returns the nonce of the Pong, or 0 if the connection ended without one.
+func exchangePing(connection *relayclient.Connection) (nonce uint64, err error) {
 	if err := connection.WriteControl(wire.TypePing, &apiv1.Ping{}); err != nil {
 		return 0, err
 	}

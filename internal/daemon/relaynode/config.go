@@ -1,5 +1,6 @@
 // Package relaynode is the relay daemon. It follows the ledger, forwards its assigned streams, audits its stream
-// peers, passes loss reports to sentinels, serves its jury seats, and reports cases against itself.
+// peers, passes loss reports to sentinels, serves its jury seats, reports cases against itself, and enters maintenance
+// before a loss of its own can convict it.
 package relaynode
 
 import (
@@ -38,6 +39,10 @@ type Config struct {
 	// AuditDial opens covert subscriptions, and defaults to Dial. Its source address should be one that other
 	// relays cannot associate with this relay.
 	AuditDial transport.DialFunc
+	// ChecksItself makes the relay sample itself and test its link. It then enters maintenance on a loss, if
+	// AllowsMaintenance is set and returns true.
+	ChecksItself      bool
+	AllowsMaintenance func() bool
 	// OnReady is called once the relay listens and has its routes, from the ledger or the cache.
 	OnReady func(*Node)
 	// RunAuditor audits other relays until ctx ends. The default is auditnode.Relay.

@@ -57,6 +57,10 @@ func Run(ctx context.Context, config Config) error {
 	registerStandingMetrics(config.Metrics, node.View, node.CheckAddress)
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	if check := newSelfCheck(config, node.Client, node.View); config.ChecksItself {
+		auditor.EnableSelfSamples(check.addSample)
+		tasks.Go(func() error { check.run(ctx); return nil })
+	}
 	tasks.Go(func() error { return node.View.Run(ctx) })
 	tasks.Go(func() error { node.followLedger(ctx, config); return nil })
 	tasks.Go(func() error { return node.address.waitForSharedAddress(ctx) })

@@ -2,10 +2,12 @@ package relaynode_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -123,4 +125,25 @@ func TestJurorsResumeAfterARestartInEachPhaseAndVoteOnce(t *testing.T) {
 			hasVoted[vote.JurorId] = true
 		}
 	}
+}
+
+func TestRelayThatSkipsEntersMaintenanceOutsideTheAudit(t *testing.T) {
+	n := startNetwork(t, false)
+	for _, auditor := range n.relays {
+		auditor.isCutOff.Store(true) // An epoch of 20 s leaves no time before a case.
+	}
+	faulty, metrics := n.relays[0], prometheus.NewRegistry()
+	faulty.stop()
+	faulty.config.ChecksItself, faulty.config.AllowsMaintenance, faulty.config.Metrics = true, func() bool { return true }, metrics
+	n.startRelay(faulty)
+	faulty.dropPercent.Store(30)
+	n.WaitUntil("the relay logs its entry", func() bool { return strings.Contains(faulty.getLog(), "skips messages, so it has entered maintenance") })
+	require.Equal(t, apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE, n.queryRelay(faulty).Status)
+
+	families, err := metrics.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		require.NotContains(t, family.String(), "covert_delivery")
+	}
+	require.Contains(t, fmt.Sprint(families), "streamjury_relay_auto_maintenance")
 }

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/view"
@@ -37,7 +38,8 @@ type addressCheck struct {
 	// instanceID is not 0.
 	instanceID uint64
 	// isShared receives a value when the address leads both to this daemon and to another.
-	isShared chan struct{}
+	isShared  chan struct{}
+	pathTests *semaphore.Weighted
 
 	mutex            sync.Mutex
 	confirmedAddress string
@@ -47,6 +49,7 @@ type addressCheck struct {
 func newAddressCheck(config Config) *addressCheck {
 	return &addressCheck{
 		Listener: config.Listener, dial: config.Dial, logger: config.Logger, instanceID: rand.Uint64() | 1, isShared: make(chan struct{}, 1), lastFailure: errUnchecked,
+		pathTests: semaphore.NewWeighted(maxServedPathTests),
 	}
 }
 
@@ -55,7 +58,7 @@ func newAddressCheck(config Config) *addressCheck {
 func (c *addressCheck) Accept() (*relay.Client, error) {
 	accepted, err := c.Listener.Accept()
 	for ; err == nil && accepted.FirstFrame.Type() == wire.TypePing; accepted, err = c.Listener.Accept() {
-		go c.answerProbe(accepted.Conn)
+		go c.answerProbe(accepted)
 	}
 	if err == nil && accepted.FirstFrame.Type() == wire.TypeAttach && !errors.Is(c.getError(), errOtherReplica) {
 		c.recordResult(c.view.GetSnapshot().Relay.GetAddress(), nil)
@@ -72,18 +75,33 @@ func (c *addressCheck) confirmAddress(ctx context.Context) bool {
 	return c.getError() == nil
 }
 
-// answerProbe returns at once, because one small frame fits the buffer of a new socket.
-func (c *addressCheck) answerProbe(connection net.Conn) {
-	defer connection.Close()
-	_ = connection.SetWriteDeadline(time.Now().Add(addressCheckTimeout))
-	_, _ = connection.Write(wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: c.instanceID})) // The prober sees a failure.
+// answerProbe answers the first Ping with instanceID. If it has room for one more path test, it answers the later ones with
+// one more than its retransmissions.
+func (c *addressCheck) answerProbe(prober *relay.Client) {
+	defer prober.Conn.Close()
+	_ = prober.Conn.SetDeadline(time.Now().Add(pathTestTimeout))
+	sendPong := func(nonce uint64) bool {
+		_, err := prober.Conn.Write(wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: nonce}))
+		return err == nil
+	}
+	if !sendPong(c.instanceID) || !c.pathTests.TryAcquire(1) {
+		return
+	}
+	defer c.pathTests.Release(1)
+	handshakeCount := countRetransmissions(prober.Socket)
+	for range pathTestPingCount {
+		frame, err := wire.ReadSingleFrame(prober.Conn)
+		if err != nil || frame.Type() != wire.TypePing || !sendPong(1+countRetransmissions(prober.Socket)-handshakeCount) {
+			return
+		}
+	}
 }
 
 // dialOwnAddress attempts handshakes with the relay's own node key.
 func (c *addressCheck) dialOwnAddress(ctx context.Context, record *apiv1.Relay) error {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
-	instanceIDs, err := ListInstances(ctx, c.dial, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
+	instanceIDs, err := ListInstances(ctx, c.dial, newEndpoint(record))
 	isReached := instanceIDs[c.instanceID]
 	delete(instanceIDs, c.instanceID)
 	if len(instanceIDs) == 0 {

@@ -72,6 +72,12 @@ func (b *relayBehavior) startTracking(dropper *adversary.Dropper, padding *recei
 	}
 }
 
+func (b *relayBehavior) isHonest() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.dropper == nil
+}
+
 // callDropper calls decide with exclusive access to the dropper's policy.
 func callDropper[T any](behavior *relayBehavior, decide func(*adversary.Dropper, time.Duration) T) T {
 	behavior.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
@@ -82,7 +83,8 @@ func (l *interceptingListener) interceptSubscriberLocked(client *relay.Client) (
 	_ = client.FirstFrame.DecodeControl(&request) // The relay refuses a request without a stream or a key.
 	id := protocol.StreamID(request.GetTicket().GetStreamId())
 	key, err := identity.NewPublicKey(request.GetTicket().GetSubscriberKey())
-	if err != nil || l.env.plan.GetStream(id) == nil {
+	// A relay's samples of itself lose nothing, so that a lossy relay stays before the court instead of entering maintenance.
+	if err != nil || l.env.plan.GetStream(id) == nil || ticket.IsSelfIssued(request.GetTicket()) {
 		return nil
 	}
 	connection := &subscriberConnection{

@@ -29,6 +29,7 @@ func runRelay(ctx context.Context, env *environment) error {
 	config := relaynode.Config{
 		Genesis: env.plan.Genesis, Key: nodeKey, DataDirectory: env.dataDirectory, Listener: newInterceptingListener(listener, behavior),
 		Dial: env.newAuditorDialer(), AuditDial: env.newCovertDialer(netfault.OriginRelayAudit), Now: env.now, Logger: env.logger,
+		ChecksItself: true, AllowsMaintenance: behavior.isHonest,
 		OnReady: func(node *relaynode.Node) {
 			tasks.Go(func() {
 				for snapshot := range node.View.Follow(ctx) {

@@ -14,7 +14,11 @@ func listUnlistedExperiments() []*experiment {
 	refusing := setVariant(newDroppers(scenario.StrategyFakeOutage, 0.6, scenario.SelectAny, 30), scenario.VariantRefuse)
 	twoOutages := newDroppers(scenario.StrategyOnOff, 0.1, scenario.SelectAny, 60)
 	twoOutages[0].PeriodS = 300
+	// It leaves when an honest daemon would, after 30 s of loss, but returns at once. The plain droppers are the comparison.
+	autoMaintenance := newDroppers(scenario.StrategyBriefMaintenance, 0.12, scenario.SelectAny, 60)
+	autoMaintenance[0].PeriodS = 36
 	tactics := []*experiment{
+		{name: "unlisted-auto-maintenance", droppers: slices.Concat(autoMaintenance, newDroppers(scenario.StrategyRandom, 0.12, scenario.SelectAny, 60))},
 		{name: "unlisted-no-sentinel", droppers: newDroppers(scenario.StrategyOutageWhenAccused, 0.12, scenario.SelectAny, 30), adjust: removeSentinel},
 		{name: "unlisted-decoys", droppers: aware, adjust: newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantSkip, 0.02, 0.4)},
 		{name: "unlisted-refused-sentinel", droppers: refusing, adjust: newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)},

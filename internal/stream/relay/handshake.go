@@ -77,7 +77,7 @@ func (h *handshake) finish(client *Client, cause error) {
 		return
 	}
 	defer h.releaseSlot()
-	client.onAuthorized, client.quota = h.recordAuthorization, h.Quota
+	client.Socket, client.onAuthorized, client.quota = h.Conn, h.recordAuthorization, h.Quota
 	select {
 	case h.endpoints.clients <- client:
 	case <-h.done:

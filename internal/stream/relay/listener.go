@@ -40,7 +40,9 @@ type Listener interface {
 // Client is a connection that has completed its handshake and sent its first frame.
 type Client struct {
 	// Conn carries the frames after the first as plaintext. The Server writes whole frames, and tolerates blocking.
-	Conn        net.Conn
+	Conn net.Conn
+	// Socket is the TCP connection under Conn, for the kernel's statistics.
+	Socket      net.Conn
 	FirstFrame  wire.Frame
 	IsWebSocket bool
 	// IsPage means that the WebSocket request had an Origin header, as a browser's has.

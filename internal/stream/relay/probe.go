@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
@@ -83,7 +84,7 @@ func (p *pendingProbe) start() error {
 // findNearestSubscriberLocked returns the live subscriber whose slot is the first at or after slot, wrapping around.
 func (st *stream) findNearestSubscriberLocked(slot protocol.Slot) (nearest *subscriber) {
 	for _, sub := range st.subscribers {
-		if sub.isLive && (nearest == nil || sub.access.slot-slot < nearest.access.slot-slot) {
+		if sub.isLive && sub.access.slot != ticket.SelfSlot && (nearest == nil || sub.access.slot-slot < nearest.access.slot-slot) {
 			nearest = sub
 		}
 	}

@@ -24,6 +24,8 @@ type route struct {
 	replacedKeyExpiry time.Time
 	// tickets accepts only serviceKey.
 	tickets ticket.Stream
+	// nodeKey signs the tickets with which the relay samples itself.
+	nodeKey identity.PublicKey
 	// The connections that previousServiceKey admitted stay open until previousServiceKeyExpiry.
 	previousServiceKey       identity.PublicKey
 	previousServiceKeyExpiry time.Time
@@ -35,7 +37,7 @@ func (s *Server) decodeRoute(encoded *apiv1.StreamRoute) (*route, error) {
 	if err := errors.Join(publisherErr, serviceErr); err != nil {
 		return nil, err
 	}
-	r := &route{StreamRoute: encoded, publisherKey: publisherKey, serviceKey: serviceKey, tickets: ticket.NewStream(s.config.Network, encoded)}
+	r := &route{StreamRoute: encoded, publisherKey: publisherKey, serviceKey: serviceKey, nodeKey: s.nodeKey, tickets: ticket.NewStream(s.config.Network, encoded)}
 	r.verifier = wire.NewRouteVerifier(s.config.Network, encoded)
 	r.previousServiceKey, _ = identity.NewPublicKey(encoded.GetPreviousServiceKey())
 	return r, nil
@@ -83,8 +85,12 @@ type access struct {
 func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
 	granted := access{serviceKey: r.serviceKey, isBestEffort: shown.GetBestEffort(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
 	granted.batchLimit, granted.relayID, granted.revocationTag = shown.GetBatchLimit(), shown.GetRelayId(), shown.GetRevocationTag()
+	tickets := r.tickets
+	if ticket.IsSelfIssued(shown) {
+		tickets.ServiceKeys = []identity.PublicKey{r.nodeKey}
+	}
 	var err error
-	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && r.previousServiceKey != (identity.PublicKey{}) {
+	if granted.subscriberKey, err = tickets.Authenticate(shown); err != nil && r.previousServiceKey != (identity.PublicKey{}) {
 		previous := r.tickets
 		granted.serviceKey, previous.ServiceKeys = r.previousServiceKey, []identity.PublicKey{r.previousServiceKey}
 		if key, previousErr := previous.Authenticate(shown); previousErr == nil {

@@ -210,10 +210,10 @@ class Network:
             shutil.rmtree(self.directory, ignore_errors=True)
 
 
-def run_scenario(scenario: Callable[[Network], tuple[bool, str]]) -> None:
+def run_scenario(scenario: Callable[[Any], tuple[bool, str]], network_class: type[Network] = Network) -> None:
     """scenario returns whether the promise is broken, and a summary. Exits with 1 if so, else 0, or 2 after a failed set-up."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    network = Network()
+    network = network_class()
     try:
         is_broken, summary = scenario(network)
         check_threads()

@@ -11,6 +11,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -38,7 +39,7 @@ import (
 )
 
 // subscriberIP is the source address of the subscriptions, and of no auditor.
-const subscriberIP = "127.0.9.1"
+var subscriberIP = cmp.Or(os.Getenv("SUBSCRIBER_IP"), "127.0.9.1")
 
 var (
 	streamURL         = flag.String("url", "", "URL of the stream")
@@ -55,6 +56,7 @@ var (
 	listenAddress     = flag.String("address", "", "listen address")
 	dropPercent       = flag.Float64("percent", 50, "percentage of batches to omit")
 	servesAuditors    = flag.Bool("serve-auditors", false, "omit batches only for connections from "+subscriberIP)
+	isHonest          = flag.Bool("honest", false, "let the relay enter maintenance when it sees its loss")
 	accusedID         = flag.Uint("accused", 0, "ID of the relay to accuse")
 )
 
@@ -163,7 +165,8 @@ func runDropper(ctx context.Context) {
 	}()
 	genesis, key := requireValue(client.LoadGenesis("genesis.json")), requireValue(client.LoadKey(*keyPath))
 	listener := requireValue(relay.Listen(relay.ListenerConfig{Key: key, Address: *listenAddress, Logger: slog.Default()}))
-	checkError(relaynode.Run(ctx, relaynode.Config{Genesis: genesis, Key: key, Listener: droppingListener{listener}}))
+	checkError(relaynode.Run(ctx, relaynode.Config{Genesis: genesis, Key: key, Listener: droppingListener{listener},
+		ChecksItself: *isHonest, AllowsMaintenance: func() bool { return true }}))
 }
 
 func flagRelay(ctx context.Context) {

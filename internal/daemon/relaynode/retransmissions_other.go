@@ -1,0 +1,12 @@
+//go:build !linux
+
+package relaynode
+
+import (
+	"errors"
+	"net"
+)
+
+func readHostSegments() (segmentCounts, error) { return segmentCounts{}, errors.ErrUnsupported }
+
+func countRetransmissions(net.Conn) uint64 { return 0 }

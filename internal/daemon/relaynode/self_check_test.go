@@ -1,0 +1,222 @@
+package relaynode
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/stream/relay"
+)
+
+const (
+	statusActive      = apiv1.RelayStatus_RELAY_STATUS_ACTIVE
+	statusMaintenance = apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE
+	checkedEpoch      = 2 * time.Second
+)
+
+// checkedRelay runs the selfCheck of relay 1 against a ledger, on a host that always retransmits a tenth of its segments.
+type checkedRelay struct {
+	*ledgertest.Cluster
+	t      *testing.T
+	relays []ledgertest.Relay
+	config Config
+	check  *selfCheck
+	view   *view.View
+	stop   func()
+	// The paths to the relays with an ID up to lossyCount lose a tenth, and those above answeringCount are cut.
+	lossyCount, answeringCount atomic.Uint32
+	pathTestCount              atomic.Int32
+}
+
+func startCheckedRelay(t *testing.T) *checkedRelay {
+	t.Parallel()
+	r := &checkedRelay{Cluster: ledgertest.Start(t, ledgertest.Config{NodeCount: 1, EpochLength: checkedEpoch}), t: t}
+	var views sync.WaitGroup
+	t.Cleanup(views.Wait)
+	for index := range witnessCount + 1 {
+		added := r.AddRelay(fmt.Sprintf("relay-%d.invalid:7200", index), 10_000)
+		followed := view.New(view.Config{Client: r.NewClient(added.NodeKey), Filter: view.NewRelayFilter(added.NodeKey.Public()), Logger: slog.New(slog.DiscardHandler)})
+		views.Go(func() { _ = followed.Run(t.Context()) })
+		if r.relays = append(r.relays, added); index == 0 {
+			r.view = followed
+		}
+	}
+	r.AddStream(r.AddSponsor("sponsor", "issuer.invalid:7300"), &apiv1.StreamSettings{
+		Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: witnessCount + 1, PayPerEpoch: 1000, DeadlineMs: 2000,
+	})
+	r.WaitUntil("the relay has its stream", func() bool { return len(r.view.GetSnapshot().Routes) > 0 })
+	r.Launch()
+	r.answeringCount.Store(witnessCount + 1)
+	r.config = Config{
+		Genesis: r.Genesis, Key: r.relays[0].NodeKey, DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), AllowsMaintenance: func() bool { return true },
+	}
+	r.startCheck()
+	t.Cleanup(func() { r.stop() })
+	return r
+}
+
+func (r *checkedRelay) startCheck() {
+	var counts segmentCounts
+	check := newSelfCheck(r.config, r.NewClient(r.config.Key), r.view)
+	check.readSegments = func() (segmentCounts, error) {
+		counts = segmentCounts{sent: counts.sent + 1000, retransmitted: counts.retransmitted + 100}
+		return counts, nil
+	}
+	check.measurePath = func(_ context.Context, witness *apiv1.RelayEndpoint) (float64, bool) {
+		if r.pathTestCount.Add(1); witness.GetRelayId() <= r.lossyCount.Load() {
+			return 0.1, true
+		}
+		return 0, witness.GetRelayId() <= r.answeringCount.Load()
+	}
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { check.run(ctx) })
+	r.check, r.stop = check, func() { cancel(); running.Wait() }
+}
+
+func (r *checkedRelay) getStatus() apiv1.RelayStatus {
+	record, err := r.Client.GetRelay(r.NewContext(), 1)
+	require.NoError(r.t, err)
+	return record.Status
+}
+
+func (r *checkedRelay) waitForEntry() {
+	r.WaitUntil("the daemon has recorded its entry", func() bool { return (&autoMaintenance{config: r.config}).resume() })
+	require.Equal(r.t, statusMaintenance, r.getStatus())
+	require.InDelta(r.t, 1, testutil.ToFloat64(r.check.maintenance.isEntered), 0)
+}
+
+func (r *checkedRelay) waitForRelease() {
+	r.WaitUntil("the daemon is done with the maintenance", func() bool { return !(&autoMaintenance{config: r.config}).resume() })
+	require.Zero(r.t, testutil.ToFloat64(r.check.maintenance.isEntered))
+}
+
+// requireStatusAfterTests lets the daemon complete several tests of its link.
+func (r *checkedRelay) requireStatusAfterTests(expected apiv1.RelayStatus) {
+	for endCount := r.pathTestCount.Load() + 5*witnessCount; r.pathTestCount.Load() < endCount; {
+		previousCount := r.pathTestCount.Load()
+		r.WaitUntil("a path is tested", func() bool { return r.pathTestCount.Load() > previousCount })
+		require.Equal(r.t, expected, r.getStatus())
+	}
+}
+
+func (r *checkedRelay) setMaintenance(index int, isEnabled bool) {
+	r.Submit(r.relays[index].OwnerKey, transaction.NewBody(&apiv1.SetMaintenance{RelayId: uint32(r.relays[index].ID), Enabled: isEnabled}))
+}
+
+func TestLossyLinkEntersMaintenanceUntilItRecoversEvenAcrossARestart(t *testing.T) {
+	r := startCheckedRelay(t)
+	r.lossyCount.Store(1 + 8)
+	r.requireStatusAfterTests(statusActive)
+	r.lossyCount.Store(1 + 9)
+	r.waitForEntry()
+	r.stop()
+	r.startCheck()
+	r.requireStatusAfterTests(statusMaintenance)
+	require.InDelta(t, 0.1, testutil.ToFloat64(r.check.linkLoss), 0)
+	r.lossyCount.Store(1 + 2)
+	r.waitForRelease()
+	require.Equal(t, statusActive, r.getStatus())
+}
+
+func TestAFewLossyWitnessesInAPartitionAreNoFault(t *testing.T) {
+	r := startCheckedRelay(t)
+	r.answeringCount.Store(0)
+	r.lossyCount.Store(1 + 5)
+	r.requireStatusAfterTests(statusActive)
+}
+
+func TestDaemonDoesNotEndAMaintenanceThatTheOperatorRepeated(t *testing.T) {
+	r := startCheckedRelay(t)
+	r.lossyCount.Store(1 + witnessCount)
+	r.waitForEntry()
+	r.setMaintenance(0, true)
+	r.lossyCount.Store(0)
+	r.waitForRelease()
+	require.Equal(t, statusMaintenance, r.getStatus())
+}
+
+func TestRelayStaysWhileATenthIsInMaintenanceOrItsOperatorForbidsIt(t *testing.T) {
+	r := startCheckedRelay(t)
+	r.setMaintenance(1, true)
+	r.setMaintenance(2, true)
+	r.lossyCount.Store(1 + witnessCount)
+	r.requireStatusAfterTests(statusActive)
+
+	r.stop()
+	r.setMaintenance(1, false)
+	r.config.AllowsMaintenance = func() bool { return false }
+	r.startCheck()
+	r.requireStatusAfterTests(statusActive)
+	require.InDelta(t, 0.1, testutil.ToFloat64(r.check.linkLoss), 0)
+
+	r.stop()
+	r.config.AllowsMaintenance = func() bool { return true }
+	r.startCheck()
+	r.waitForEntry()
+}
+
+func TestEachEntryForSkipsLastsTwiceAsLong(t *testing.T) {
+	r := startCheckedRelay(t)
+	for _, minStay := range []time.Duration{checkedEpoch, 2 * checkedEpoch} {
+		r.WaitUntil("the view shows an active relay", func() bool { return r.view.GetSnapshot().Relay.GetStatus() == statusActive })
+		startedAt := time.Now()
+		r.WaitUntil("the relay enters maintenance", func() bool {
+			r.check.addSample(audit.SelfSampled{LossRatio: 0.1, HasLoss: true})
+			return r.getStatus() == statusMaintenance
+		})
+		r.waitForEntry()
+		r.waitForRelease()
+		require.Equal(t, statusActive, r.getStatus())
+		require.Greater(t, time.Since(startedAt), minStay)
+	}
+}
+
+func TestTriggerRepeatsACleanTestRarelyUnlessTheLossRises(t *testing.T) {
+	var trigger linkTrigger
+	addInterval := func(loss float64) bool {
+		return trigger.addCounts(segmentCounts{sent: trigger.previous.sent + 1000, retransmitted: trigger.previous.retransmitted + 1000*loss})
+	}
+	require.False(t, addInterval(0.005))
+	require.True(t, addInterval(0.02))
+	trigger.recordCleanTest()
+	for range 5 {
+		require.False(t, addInterval(0.02))
+	}
+	require.True(t, addInterval(0.05))
+}
+
+func TestWitnessAnswersABoundedNumberOfPathTests(t *testing.T) {
+	key := identity.GenerateKey()
+	listener, err := relay.Listen(relay.ListenerConfig{Key: key, Address: "127.0.0.1:0"})
+	require.NoError(t, err)
+	defer listener.Close()
+	witness := newAddressCheck(Config{Listener: listener})
+	go witness.Accept() //nolint:errcheck // It returns when the listener closes.
+	endpoint := &apiv1.RelayEndpoint{NodeKey: key.Public().Bytes(), Address: listener.Addr().(*net.TCPAddr).String()}
+
+	loss, isMeasured := measurePath(t.Context(), nil, endpoint)
+	require.True(t, isMeasured)
+	require.Less(t, loss, maxLinkLoss)
+
+	require.NoError(t, witness.pathTests.Acquire(t.Context(), maxServedPathTests))
+	_, isMeasured = measurePath(t.Context(), nil, endpoint)
+	require.False(t, isMeasured)
+	instanceID, err := ProbeAddress(t.Context(), nil, endpoint)
+	require.NoError(t, err)
+	require.Equal(t, witness.instanceID, instanceID)
+}
