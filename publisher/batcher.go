@@ -8,60 +8,79 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
-// streamsPerSigner is about a millisecond of signatures, beside which another goroutine costs little.
-const streamsPerSigner = 64
+// itemsPerWorker signatures or writes take about half a millisecond, beside which another goroutine costs little.
+const itemsPerWorker = 32
 
 // batcher runs the rounds of a publishercore.Cadence.
 type batcher struct {
 	timer *preciseTimer
 
 	mutex   sync.Mutex
-	cadence publishercore.Cadence
-	// streams have opened a batch since the last round.
-	streams []*stream
+	cadence publishercore.Cadence[*stream]
+	// timerAt is the round for which the timer is set, if isTimerSet.
+	timerAt    time.Time
+	isTimerSet bool
 	// links have frames of the present round to write.
-	links map[*link]struct{}
+	links []*link
 }
 
-func (b *batcher) addStream(now time.Time, opened *stream) {
+func (b *batcher) addStream(now time.Time, opened *stream, holdTime time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.streams = append(b.streams, opened); len(b.streams) == 1 {
-		b.timer.start(b.cadence.ScheduleRound(now))
+	b.cadence.AddBatch(opened, now.Add(holdTime))
+	b.setTimerLocked(now)
+}
+
+func (b *batcher) setTimerLocked(now time.Time) {
+	if roundAt, isScheduled := b.cadence.GetRoundTime(); isScheduled && (!b.isTimerSet || roundAt.Before(b.timerAt)) {
+		b.timerAt, b.isTimerSet = roundAt, true
+		b.timer.start(roundAt.Sub(now))
 	}
+}
+
+func (b *batcher) takeRound(streams []*stream) []*stream {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	streams, b.isTimerSet = b.cadence.TakeRound(now, streams), false
+	b.setTimerLocked(now)
+	return streams
 }
 
 func (b *batcher) addLink(writable *link) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.links[writable] = struct{}{}
+	if !writable.isInRound.Load() && !writable.isInRound.Swap(true) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.links = append(b.links, writable)
+	}
 }
 
-// runRounds returns when the timer is closed. It signs and writes on one goroutine, because waking one for each relay
-// costs more than the writes.
+// runRounds returns when the timer is closed. It writes to the relays itself, because waking a goroutine for each costs more
+// than the write.
 func (b *batcher) runRounds() {
 	for streams := []*stream(nil); b.timer.wait(); clear(streams) {
-		b.mutex.Lock()
-		streams, b.streams = b.streams, streams[:0]
-		b.mutex.Unlock()
-		b.sealBatches(streams)
-		for link := range b.links {
-			link.writeWithoutBlocking()
-		}
+		streams = b.takeRound(streams[:0])
+		runInChunks(streams, func(due *stream) { due.sealBatch(b.addLink) })
+		runInChunks(b.links, func(writable *link) {
+			writable.isInRound.Store(false)
+			writable.writeWithoutBlocking()
+		})
 		clear(b.links)
+		b.links = b.links[:0]
 	}
 }
 
-func (b *batcher) sealBatches(streams []*stream) {
-	if len(streams) > streamsPerSigner {
-		var signers sync.WaitGroup
-		for chunk := range slices.Chunk(streams, streamsPerSigner) {
-			signers.Go(func() { b.sealBatches(chunk) })
+// runInChunks calls task for each item, on as many goroutines as the work justifies.
+func runInChunks[T any](items []T, task func(T)) {
+	if len(items) <= itemsPerWorker {
+		for _, item := range items {
+			task(item)
 		}
-		signers.Wait()
 		return
 	}
-	for _, stream := range streams {
-		stream.sealBatch(b.addLink)
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(items, itemsPerWorker) {
+		workers.Go(func() { runInChunks(chunk, task) })
 	}
+	workers.Wait()
 }

@@ -37,6 +37,8 @@ type link struct {
 	// wake holds a token while the writer has work.
 	wake    chan struct{}
 	session atomic.Pointer[session]
+	// isInRound is true while the batcher lists the link.
+	isInRound atomic.Bool
 
 	mutex       sync.Mutex
 	streams     map[StreamID]*stream

@@ -85,6 +85,9 @@ type Config struct {
 	// BatchInterval is how long a message may wait for others to share its signature and its writes, up to 100 ms. An
 	// idle publisher sends at once. The default is 1.5 ms. A stream that no relay keeps up with uses 100 ms.
 	BatchInterval time.Duration
+	// LatencyBudget is how long a message of a busy stream may wait instead, up to 100 ms. A stream is busy while that wait saves
+	// an eighth of its batches. The default is 9 ms. A value up to BatchInterval adds no wait.
+	LatencyBudget time.Duration
 	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
 	BufferSize int64
 	// Dial opens every connection to a relay or an issuer. The default is net.Dialer.
@@ -104,11 +107,14 @@ func (c *Config) applyDefaults() error {
 		c.StreamNames = []string{"*"}
 	}
 	c.BatchInterval, c.BufferSize = cmp.Or(c.BatchInterval, publishercore.DefaultBatchInterval), cmp.Or(c.BufferSize, defaultBufferSize)
+	c.LatencyBudget = cmp.Or(c.LatencyBudget, publishercore.DefaultLatencyBudget)
 	switch {
 	case c.Ledger == nil || c.Key.IsZero():
 		return errors.New("publisher: Config.Ledger and Config.Key are required")
 	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
 		return fmt.Errorf("publisher: Config.BatchInterval is %s, expected 0 to %s", c.BatchInterval, maxBatchInterval)
+	case c.LatencyBudget < 0 || c.LatencyBudget > maxBatchInterval:
+		return fmt.Errorf("publisher: Config.LatencyBudget is %s, expected 0 to %s", c.LatencyBudget, maxBatchInterval)
 	case c.BufferSize < minBufferSize:
 		return fmt.Errorf("publisher: Config.BufferSize is %d, expected at least %d", c.BufferSize, minBufferSize)
 	}
@@ -199,7 +205,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		fetchSlots:      semaphore.NewWeighted(maxFetchingStreams),
 		drainingStreams: map[*stream]struct{}{}, registrar: registrar{wake: make(chan struct{}, 1)},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
-		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
+		batcher:     batcher{timer: timer, cadence: publishercore.Cadence[*stream]{Interval: config.BatchInterval}},
 		view: view.New(view.Config{
 			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath,
 			Now: config.Now, Logger: config.Logger,

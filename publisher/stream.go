@@ -22,6 +22,7 @@ type stream struct {
 	core  *publishercore.Stream
 	links map[protocol.RelayID]*link
 	rate  rateWindow
+	hold  publishercore.HoldPolicy
 	timer *time.Timer
 	// timerDeadline is zero while the timer is not set.
 	timerDeadline time.Time
@@ -59,7 +60,7 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	}
 	if actions.HasOpenedBatch && !s.awaitsRound {
 		s.awaitsRound = true
-		s.publisher.batcher.addStream(now, s)
+		s.publisher.batcher.addStream(now, s, s.hold.GetHoldTime())
 	}
 	if actions.HasProgress && s.progress != nil {
 		close(s.progress)
@@ -124,6 +125,7 @@ func (s *stream) publishMessage(ctx context.Context, message wire.Message) (sequ
 	waitError := s.waitUntil(ctx, func(now time.Time) bool {
 		if sequence, err = s.core.PublishMessage(now, message); err == nil {
 			s.rate.recordMessage()
+			s.hold.RecordMessage(now)
 		}
 		return !errors.Is(err, publishercore.ErrWouldBlock)
 	})

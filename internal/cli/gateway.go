@@ -27,6 +27,7 @@ type gatewayCommand struct {
 	Retain    []string `sep:"none" env:"STREAMJURY_RETAIN" placeholder:"PATTERN" help:"Mark the published subjects that match, such as md.eq.* or >, as retained: a new subscriber can get the last message of each. May be repeated."`
 	tokenFileFlag
 	publisherKeyFlag
+	latencyBudgetFlag
 	dataDirectoryFlag
 	monitorFlag
 	HTTPListenAddress string `env:"STREAMJURY_HTTP_LISTEN_ADDRESS" default:"127.0.0.1:7480" placeholder:"HOST:PORT" help:"Address of the gateway's HTTP API."`
@@ -110,7 +111,7 @@ func (c *gatewayCommand) loadPublisher(s *session) (_ *publisher.Config, err err
 		}
 		return nil, nil
 	}
-	config := &publisher.Config{StreamNames: c.Publish}
+	config := &publisher.Config{StreamNames: c.Publish, LatencyBudget: c.LatencyBudget}
 	if config.Key, err = c.loadPublisherKey(); err != nil {
 		return nil, err
 	}

@@ -17,8 +17,13 @@ import (
 	"github.com/streamjury/streamjury/publisher"
 )
 
+type latencyBudgetFlag struct {
+	LatencyBudget time.Duration `env:"STREAMJURY_LATENCY_BUDGET" placeholder:"DURATION" help:"How long a message of a busy stream may wait for others to share its batch, up to 100ms. The default is 9ms."`
+}
+
 type publishCommand struct {
 	publisherKeyFlag
+	latencyBudgetFlag
 	dataDirectoryFlag
 	Subject      string `xor:"subject" placeholder:"SUBJECT" help:"Subject of every message, such as eq.AAPL."`
 	WithSubjects bool   `xor:"subject" help:"Each line is a subject, one space or tab, and the payload."`
@@ -160,7 +165,7 @@ func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error)
 		return exists
 	}
 	config := publisher.Config{
-		Ledger: ledger, Key: key, StreamNames: c.Streams, Logger: s.newLogger(),
+		Ledger: ledger, Key: key, StreamNames: c.Streams, LatencyBudget: c.LatencyBudget, Logger: s.newLogger(),
 		StateDirectory: c.getStateDirectory(ledger, key.Public(), strings.Join(slices.Sorted(slices.Values(c.Streams)), "\n")),
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)

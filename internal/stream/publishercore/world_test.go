@@ -77,12 +77,10 @@ type world struct {
 
 type testPublisher struct {
 	*Stream
-	world    *world
-	links    [maxRelayCount]modelLink
-	warnings []error
-	cadence  Cadence
-	// roundAt is zero while no round is scheduled.
-	roundAt                         time.Time
+	world                           *world
+	links                           [maxRelayCount]modelLink
+	warnings                        []error
+	cadence                         Cadence[struct{}]
 	needsLedger, isCutOffFromLedger bool
 }
 
@@ -103,7 +101,7 @@ func (w *world) addPublisher(configure func(*Config, *Route), relays ...int) *te
 	if configure != nil {
 		configure(&config, &route)
 	}
-	p := &testPublisher{Stream: NewStream(w.now, config, route), world: w, cadence: Cadence{Interval: batchInterval}}
+	p := &testPublisher{Stream: NewStream(w.now, config, route), world: w, cadence: Cadence[struct{}]{Interval: batchInterval}}
 	w.publishers = append(w.publishers, p)
 	p.disconnectRelays(0, 1, 2, 3, 4)
 	p.connectRelays(relays...)
@@ -190,16 +188,17 @@ func (w *world) listFrames(relay int, frameType wire.FrameType) []wire.Frame {
 }
 
 func (p *testPublisher) runDueRound() {
-	if p.takeActions(); !p.roundAt.IsZero() && !p.world.now.Before(p.roundAt) {
-		p.roundAt = time.Time{}
+	p.takeActions()
+	if roundAt, isScheduled := p.cadence.GetRoundTime(); isScheduled && !p.world.now.Before(roundAt) {
+		p.cadence.TakeRound(p.world.now, nil)
 		p.HandleRound(p.world.now)
 	}
 }
 
 func (p *testPublisher) takeActions() {
 	actions := p.TakeActions()
-	if actions.HasOpenedBatch && p.roundAt.IsZero() {
-		p.roundAt = p.world.now.Add(p.cadence.ScheduleRound(p.world.now))
+	if actions.HasOpenedBatch {
+		p.cadence.AddBatch(struct{}{}, p.world.now)
 	}
 	p.needsLedger = p.needsLedger || actions.NeedsLedger
 	p.warnings = append(p.warnings, actions.Warnings...)

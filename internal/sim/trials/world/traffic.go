@@ -70,8 +70,8 @@ func (t *Traffic) GetDuration() scenario.Seconds {
 	return scenario.Seconds(len(t.seconds) + t.firstSecond)
 }
 
-// appendFrames batches one stream's messages as the publisher does: at once when it is idle, and otherwise at
-// the default interval, with a heartbeat after a silence and after a burst.
+// appendFrames batches one stream's messages as the publisher does: by default if it has no other
+// stream, with a heartbeat after a silence and after a burst.
 func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInterval time.Duration) {
 	appendFrame := func(at time.Duration, messageCount int32) {
 		if second := int(at / time.Second); second < len(seconds) {
@@ -85,6 +85,7 @@ func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInte
 		}
 	}
 	var pendingCount, burstLength int32
+	hold := publishercore.HoldPolicy{Interval: publishercore.DefaultBatchInterval, Budget: publishercore.DefaultLatencyBudget}
 	batchAt := -time.Second
 	sealBatch := func() {
 		if pendingCount == 0 {
@@ -98,12 +99,13 @@ func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInte
 	}
 	for second := range seconds {
 		for _, offset := range t.streams[streamIndex].ListMessageOffsets(t.firstSecond + second) {
-			if at := time.Duration(second)*time.Second + offset; at > batchAt {
+			at := time.Duration(second)*time.Second + offset
+			if hold.RecordMessage(time.Unix(0, int64(at))); at > batchAt {
 				sealBatch()
 				if burstLength++; at-batchAt > wire.BurstInterval {
 					burstLength = 1
 				}
-				batchAt = max(at, batchAt+publishercore.DefaultBatchInterval)
+				batchAt = max(at+hold.GetHoldTime(), batchAt+hold.Interval)
 			}
 			pendingCount++
 		}
