@@ -24,10 +24,12 @@ type batcher struct {
 	links []*link
 }
 
-func (b *batcher) addStream(now time.Time, opened *stream, holdTime time.Duration) {
+func (b *batcher) addStream(now time.Time, opened *stream, sendAt time.Time, startsHold bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.cadence.AddBatch(opened, now.Add(holdTime))
+	if b.cadence.AddBatch(opened); startsHold {
+		b.cadence.AddHold(opened, sendAt)
+	}
 	b.setTimerLocked(now)
 }
 
@@ -38,13 +40,14 @@ func (b *batcher) setTimerLocked(now time.Time) {
 	}
 }
 
-func (b *batcher) takeRound(streams []*stream) []*stream {
+func (b *batcher) takeRound(streams []*stream) (_ []*stream, nextAt time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	streams, b.isTimerSet = b.cadence.TakeRound(now, streams), false
+	streams, nextAt = b.cadence.TakeRound(now, streams)
+	b.isTimerSet = false
 	b.setTimerLocked(now)
-	return streams
+	return streams, nextAt
 }
 
 func (b *batcher) addLink(writable *link) {
@@ -59,8 +62,9 @@ func (b *batcher) addLink(writable *link) {
 // than the write.
 func (b *batcher) runRounds() {
 	for streams := []*stream(nil); b.timer.wait(); clear(streams) {
-		streams = b.takeRound(streams[:0])
-		runInChunks(streams, func(due *stream) { due.sealBatch(b.addLink) })
+		var nextAt time.Time
+		streams, nextAt = b.takeRound(streams[:0])
+		runInChunks(streams, func(due *stream) { due.runRound(nextAt, b.addLink) })
 		runInChunks(b.links, func(writable *link) {
 			writable.isInRound.Store(false)
 			writable.writeWithoutBlocking()

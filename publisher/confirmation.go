@@ -15,7 +15,7 @@ func (p *Publisher) WaitForConfirmation(ctx context.Context, id StreamID, sequen
 	}
 	stream.applyEvent(func(now time.Time) {
 		if isFinal, _ := stream.core.CheckConfirmation(sequence); !isFinal {
-			stream.core.RequestConfirmation(now)
+			stream.requestConfirmationLocked(now)
 		}
 	})
 	return stream.waitForConfirmation(ctx, sequence)

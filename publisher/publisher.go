@@ -85,8 +85,8 @@ type Config struct {
 	// BatchInterval is how long a message may wait for others to share its signature and its writes, up to 100 ms. An
 	// idle publisher sends at once. The default is 1.5 ms. A stream that no relay keeps up with uses 100 ms.
 	BatchInterval time.Duration
-	// LatencyBudget is how long a message of a busy stream may wait instead, up to 100 ms. A stream is busy while that wait saves
-	// an eighth of its batches. The default is 9 ms. A value up to BatchInterval adds no wait.
+	// LatencyBudget is how long a message of a busy stream may wait in all, up to 100 ms, so that several batches share each write.
+	// The default is 9 ms. A value up to BatchInterval adds no wait.
 	LatencyBudget time.Duration
 	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
 	BufferSize int64
@@ -319,7 +319,7 @@ func (p *Publisher) Flush(ctx context.Context) error {
 	streams := p.listUnendedStreams()
 	heads := make([]Sequence, len(streams))
 	for index, stream := range streams {
-		stream.applyEvent(func(now time.Time) { heads[index] = stream.core.RequestConfirmation(now) })
+		stream.applyEvent(func(now time.Time) { heads[index] = stream.requestConfirmationLocked(now) })
 	}
 	var firstError error
 	for index, stream := range streams {

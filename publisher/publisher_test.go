@@ -384,3 +384,17 @@ func TestCachedNameFollowsItsNewStreamOnceTheLedgerAnswers(t *testing.T) {
 	_, header := feed.readBatch()
 	require.Equal(t, 1, header.MessageCount)
 }
+
+func TestHeldBatchesArriveInOrderWithAndWithoutFlush(t *testing.T) {
+	n := startNetwork(t)
+	n.config.LatencyBudget = 100 * time.Millisecond
+	feed, sender, payloads := n.openFeed(), n.openPublisher(), newPayloads(200, 8)
+	for index, payload := range payloads {
+		_, err := sender.Publish(n.ctx, n.stream, []byte(payload))
+		require.NoError(t, err)
+		if time.Sleep(2 * time.Millisecond); index == len(payloads)/2 {
+			require.NoError(t, sender.Flush(n.ctx))
+		}
+	}
+	feed.expectMessages(payloads...)
+}

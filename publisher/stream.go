@@ -22,12 +22,14 @@ type stream struct {
 	core  *publishercore.Stream
 	links map[protocol.RelayID]*link
 	rate  rateWindow
-	hold  publishercore.HoldPolicy
 	timer *time.Timer
 	// timerDeadline is zero while the timer is not set.
 	timerDeadline time.Time
 	// awaitsRound is true while the batcher lists the stream.
 	awaitsRound bool
+	hold        publishercore.HoldPolicy
+	// heldRelays are the entries of Actions.Writable that wait for the end of the hold.
+	heldRelays []protocol.RelayID
 	// progress, when not nil, is closed at the core's next progress.
 	progress chan struct{}
 	// formerService holds the periods of relays that have left the route, oldest departure first.
@@ -43,24 +45,54 @@ func (s *stream) applyEvent(event func(now time.Time)) {
 	s.executeActionsLocked(now, (*link).wakeWriter)
 }
 
-func (s *stream) sealBatch(startWrite func(*link)) {
+// runRound seals the open batch, and sends what cannot wait for the round at nextAt.
+func (s *stream) runRound(nextAt time.Time, startWrite func(*link)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.awaitsRound = false
-	s.core.HandleRound(now)
+	if s.core.HandleRound(now); s.hold.CanHoldUntil(nextAt) {
+		s.executeActionsLocked(now, nil)
+		return
+	}
+	s.endHoldLocked(now, startWrite)
 	s.executeActionsLocked(now, startWrite)
 }
 
+func (s *stream) endHoldLocked(now time.Time, startWrite func(*link)) {
+	s.hold.EndHold(now)
+	s.scheduleWritesLocked(s.heldRelays, startWrite)
+	s.heldRelays = s.heldRelays[:0]
+}
+
+// requestConfirmationLocked returns the last message published.
+func (s *stream) requestConfirmationLocked(now time.Time) (head Sequence) {
+	head = s.core.RequestConfirmation(now)
+	s.endHoldLocked(now, (*link).wakeWriter)
+	return head
+}
+
+func (s *stream) scheduleWritesLocked(relays []protocol.RelayID, startWrite func(*link)) {
+	for _, relay := range relays {
+		if writable := s.links[relay]; writable != nil { // A relay may leave the route during a hold.
+			writable.scheduleStream(s)
+			startWrite(writable)
+		}
+	}
+}
+
+// executeActionsLocked holds the writes if startWrite is nil.
 func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	actions := s.core.TakeActions()
-	for _, relay := range actions.Writable {
-		s.links[relay].scheduleStream(s)
-		startWrite(s.links[relay])
+	if startWrite == nil {
+		s.heldRelays = append(s.heldRelays, actions.Writable...)
+	} else {
+		s.scheduleWritesLocked(actions.Writable, startWrite)
 	}
 	if actions.HasOpenedBatch && !s.awaitsRound {
 		s.awaitsRound = true
-		s.publisher.batcher.addStream(now, s, s.hold.GetHoldTime())
+		sendAt, startsHold := s.hold.RecordBatch(now)
+		s.publisher.batcher.addStream(now, s, sendAt, startsHold)
 	}
 	if actions.HasProgress && s.progress != nil {
 		close(s.progress)
@@ -125,7 +157,8 @@ func (s *stream) publishMessage(ctx context.Context, message wire.Message) (sequ
 	waitError := s.waitUntil(ctx, func(now time.Time) bool {
 		if sequence, err = s.core.PublishMessage(now, message); err == nil {
 			s.rate.recordMessage()
-			s.hold.RecordMessage(now)
+		} else {
+			s.endHoldLocked(now, (*link).wakeWriter) // The held batches may be what fills the buffer.
 		}
 		return !errors.Is(err, publishercore.ErrWouldBlock)
 	})
@@ -157,6 +190,7 @@ func (s *stream) setRoute(route publishercore.Route, links map[protocol.RelayID]
 				link.sendLastRoute(now, route.Frame)
 			}
 		}
+		s.hold.Deadline = route.Deadline
 		s.core.SetRoute(now, route)
 		s.setLinksLocked(now, links)
 	})
@@ -181,7 +215,7 @@ func (s *stream) setLinksLocked(now time.Time, links map[protocol.RelayID]*link)
 func (s *stream) endRun(cause error) (head Sequence) {
 	s.applyEvent(func(now time.Time) {
 		s.core.End(now, cause)
-		head = s.core.RequestConfirmation(now)
+		head = s.requestConfirmationLocked(now)
 	})
 	return head
 }

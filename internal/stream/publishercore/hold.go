@@ -7,50 +7,51 @@ import (
 )
 
 const (
-	// DefaultLatencyBudget keeps the p99 delay within 10 ms of sending each message alone.
+	// DefaultLatencyBudget keeps the p99 delay within 10 ms of sending each batch alone (journal/latency-budget.md).
 	DefaultLatencyBudget = 9 * time.Millisecond
-	// heldMessageCount is the mean size of a held batch at most.
-	heldMessageCount = 4
-	// minSavedShare is the share of its batches that a stream must save to be delayed for it.
+	// minSavedShare is the share of its writes that a stream must save to be delayed for it.
 	minSavedShare = 1.0 / 8
-	// averagedCount is the time constant of the moving averages, in samples.
-	averagedCount = 32
+	// averagedBatchCount is the time constant of that share, in batches.
+	averagedBatchCount = 32
+	// A hold counts toward the stream's deadline, so a stream with less than minDeadlineRatio budgets has none.
+	minDeadlineRatio = 8
 )
 
-// HoldPolicy decides how long one stream's batches stay open for further messages.
+// HoldPolicy decides whether a stream's batches wait for later ones, to share a write and a wake-up at every relay and
+// subscriber. They stay separate batches, because the audit counts its evidence in those.
 type HoldPolicy struct {
-	// Interval is that of the Cadence, and Budget the longest hold.
-	Interval, Budget time.Duration
-	// promptAt is the opening of the last batch if none were held, and heldAt that if all were. The estimate thus does not
-	// depend on the choices that it causes.
-	promptAt, heldAt time.Time
-	// savedShare is the moving share of the prompt batches that a held batch would have absorbed.
+	// Budget is the longest time from a message to its write, and Deadline that of the stream's route.
+	Budget, Deadline time.Duration
+
+	isHolding bool
+	// periodEnd is that of the last hold, or of the one that the stream would have had. The estimate thus does not depend
+	// on the choices that it causes.
+	periodEnd time.Time
+	// savedShare is the moving share of the batches that were opened within such a period.
 	savedShare float64
-	messageAt  time.Time
-	meanGap    time.Duration
 }
 
-// RecordMessage takes the time of each message.
-func (p *HoldPolicy) RecordMessage(now time.Time) {
-	gap := now.Sub(p.messageAt)
-	if p.messageAt = now; gap >= wire.BurstInterval {
+// RecordBatch takes each opening of a batch. If that starts a hold, the driver passes sendAt to Cadence.AddHold.
+func (p *HoldPolicy) RecordBatch(now time.Time) (sendAt time.Time, startsHold bool) {
+	if p.savedShare -= p.savedShare / averagedBatchCount; p.isHolding || now.Before(p.periodEnd) {
+		p.savedShare += 1.0 / averagedBatchCount
+		return p.periodEnd, false
+	}
+	if now.Sub(p.periodEnd) >= wire.BurstInterval {
 		p.savedShare = 0
 	}
-	if p.meanGap += (min(gap, wire.BurstInterval) - p.meanGap) / averagedCount; now.Sub(p.promptAt) < p.Interval {
-		return
-	}
-	p.promptAt = now
-	if p.savedShare -= p.savedShare / averagedCount; now.Sub(p.heldAt) < p.Budget {
-		p.savedShare += 1.0 / averagedCount
-	} else {
-		p.heldAt = now
-	}
+	p.periodEnd, p.isHolding = now.Add(p.Budget), p.savedShare >= minSavedShare && p.Deadline >= minDeadlineRatio*p.Budget
+	return p.periodEnd, p.isHolding
 }
 
-// GetHoldTime applies to the batch that the last message has opened.
-func (p *HoldPolicy) GetHoldTime() time.Duration {
-	if p.savedShare < minSavedShare {
-		return 0
+// CanHoldUntil reports whether the sealed batches may wait for the round at nextAt. Otherwise the driver sends them, and calls EndHold.
+func (p *HoldPolicy) CanHoldUntil(nextAt time.Time) bool {
+	return p.isHolding && !p.periodEnd.Before(nextAt)
+}
+
+// EndHold ends the hold, if there is one.
+func (p *HoldPolicy) EndHold(now time.Time) {
+	if p.isHolding {
+		p.isHolding, p.periodEnd = false, now
 	}
-	return min(p.Budget, (heldMessageCount-1)*p.meanGap)
 }

@@ -70,8 +70,8 @@ func (t *Traffic) GetDuration() scenario.Seconds {
 	return scenario.Seconds(len(t.seconds) + t.firstSecond)
 }
 
-// appendFrames batches one stream's messages as the publisher does: by default if it has no other
-// stream, with a heartbeat after a silence and after a burst.
+// appendFrames batches one stream's messages as the publisher does: at once when it is idle, and otherwise at
+// the default interval, with a heartbeat after a silence and after a burst. A held batch has the time of its write.
 func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInterval time.Duration) {
 	appendFrame := func(at time.Duration, messageCount int32) {
 		if second := int(at / time.Second); second < len(seconds) {
@@ -85,27 +85,31 @@ func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInte
 		}
 	}
 	var pendingCount, burstLength int32
-	hold := publishercore.HoldPolicy{Interval: publishercore.DefaultBatchInterval, Budget: publishercore.DefaultLatencyBudget}
-	batchAt := -time.Second
+	batchAt, heldUntil := -time.Second, -time.Second
+	hold := publishercore.HoldPolicy{Budget: publishercore.DefaultLatencyBudget, Deadline: t.streams[streamIndex].Tier.DeadlineS.Duration()}
 	sealBatch := func() {
 		if pendingCount == 0 {
 			return
 		}
 		appendHeartbeats(batchAt)
-		appendFrame(batchAt, pendingCount)
+		appendFrame(max(batchAt, heldUntil), pendingCount)
 		if pendingCount, heartbeatAt = 0, batchAt+heartbeatInterval; burstLength >= wire.BurstBatchCount {
 			heartbeatAt = batchAt + wire.BurstInterval
 		}
 	}
 	for second := range seconds {
 		for _, offset := range t.streams[streamIndex].ListMessageOffsets(t.firstSecond + second) {
-			at := time.Duration(second)*time.Second + offset
-			if hold.RecordMessage(time.Unix(0, int64(at))); at > batchAt {
+			if at := time.Duration(second)*time.Second + offset; at > batchAt {
 				sealBatch()
 				if burstLength++; at-batchAt > wire.BurstInterval {
 					burstLength = 1
 				}
-				batchAt = max(at+hold.GetHoldTime(), batchAt+hold.Interval)
+				if batchAt = max(at, batchAt+publishercore.DefaultBatchInterval); at >= heldUntil {
+					hold.EndHold(time.Unix(0, int64(heldUntil)))
+				}
+				if sendAt, startsHold := hold.RecordBatch(time.Unix(0, int64(at))); startsHold {
+					heldUntil = time.Duration(sendAt.UnixNano())
+				}
 			}
 			pendingCount++
 		}
