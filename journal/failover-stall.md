@@ -35,3 +35,12 @@ client that receives over about 20,000 distinct messages a second will meet the 
 
 They take 27 µs a delivery. A profile at 100,000 deliveries/s had 32% in system calls, 16% in the scheduler, 12% in the
 signature cache and verification, and 7% in the publisher's writes. Nothing stood out, so nothing else was changed.
+
+## A frozen backup behind the dial limit
+
+One run of `scenarios/failover.toml` had a p99 of 4.1 s after a freeze, where the others had 1.7 s. A trace of each subscription's events, in a copy of that scenario with eight freezes
+of 7 s, showed the cause. A client runs 16 handshakes with one relay. When a frozen relay's own subscribers redial it, they hold all 16, and a subscription that needs that relay as its *backup* waits in the
+queue. That wait counted as the client's own for 2.5 s, before the relay counted as hanging; 1.1 s + 2.5 s + 0.5 s is 4.1 s. befb9ec has the same code, so whether a run shows it is chance.
+The wrong guess was the new pacing of dials under overload.
+
+A relay now hangs as soon as a handshake outlasts its slot timeout with no other accepted: 0.5 s, or longer while all of the client's handshakes are slow. That removes a timer and a constant.

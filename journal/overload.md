@@ -43,7 +43,7 @@ The results above are the prototype's. Commit a68e11b6 then alternated with befb
   The prototype's 201,000 did not recur. At 200 times that is about a third of the load, so the p99 is 20 s. The backlog was gone 30 s later.
 - **That failover is unchanged is not shown.** After a freeze the p50 is no worse, and two runs' p99 match befb9ec's 1.7 s, but the third's is 4.1 s.
   After a kill the median run is slower (p50 35 against 21 ms, p99 84 against 52 ms), in ranges that overlap: each version's p99 varies twofold.
-- **The 4.1 s has no known cause.** A p99 of 313 stalls is about the fourth longest. That run's processors waited 24 s for their host, but befb9ec kept 1.7 s
+- **The 4.1 s was a [frozen backup behind the dial limit](failover-stall.md#a-frozen-backup-behind-the-dial-limit),** as found later. A p99 of 313 stalls is about the fourth longest. That run's processors waited 24 s for their host, but befb9ec kept 1.7 s
   with a wait of 85 s. The run's logs were not kept, and it was not repeated. Longer batches delay the detection of a frozen primary (see [Costs](#costs)),
   but that run's delivery p99 of 6.6 ms gives no sign of them.
 

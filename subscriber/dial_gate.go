@@ -62,10 +62,13 @@ func (g *dialGate) acquireSlot(ctx, handshake context.Context, address string, s
 	if err := g.clientSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	slotTimeout := g.getSlotTimeout()
-	relay.watchHandshake(handshake, max(slotTimeout, minHangTimeout))
-	turn, cancel := context.WithTimeout(handshake, slotTimeout)
-	context.AfterFunc(turn, func() { cancel(); g.clientSlots.Release(1) })
+	startedAt := time.Now()
+	turn, cancel := context.WithTimeout(handshake, g.getSlotTimeout())
+	context.AfterFunc(turn, func() {
+		cancel()
+		g.clientSlots.Release(1)
+		relay.checkHandshake(handshake, startedAt)
+	})
 	return nil
 }
 

@@ -92,7 +92,7 @@ func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
 
 		handshakes, endHandshakes := context.WithCancel(ctx)
 		fillQueue(handshakes)
-		requireQueuedAfter(minHangTimeout-time.Millisecond, true, "behind handshakes that may be slow")
+		requireQueuedAfter(minSlotTimeout-time.Millisecond, true, "behind handshakes that may be slow")
 		requireQueuedAfter(time.Millisecond, false, "behind overdue handshakes")
 		endHandshakes()
 		synctest.Wait()
@@ -100,7 +100,7 @@ func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
 		handshakes, endHandshakes = context.WithCancel(ctx)
 		fillQueue(handshakes)
 		requireQueuedAfter(0, true, "after a time without dials")
-		requireQueuedAfter(minHangTimeout, false, "behind overdue handshakes again")
+		requireQueuedAfter(minSlotTimeout, false, "behind overdue handshakes again")
 		gate.recordHandshake("relay", time.Now())
 		requireQueuedAfter(0, true, "after the relay has recovered")
 		endHandshakes()
