@@ -23,6 +23,8 @@ is the design on paper that preceded the code.
 | | [subscriber-overload](subscriber-overload.md) | Open the new link before closing the old one, and bound the handshakes |
 | | [head-proofs](head-proofs.md) | The publisher's signature proves where a subscription starts, and every relay is asked at a restart |
 | | [delivery-evidence](delivery-evidence.md) | A subscriber passes a start, a change of run or an end only on evidence |
+| | [start-order](start-order.md) | Generations are at most one round ahead, so they order the publishers' starts |
+| | [recorded-ends](recorded-ends.md) | An empty relay shows the signed end that the ledger has |
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
 | | [primary-and-backup](primary-and-backup.md) | A subscriber keeps its primary and adds a backup; replaces failover and repair connections |
 | | [recovery-congestion](recovery-congestion.md) | Recovery must not cause the overload that it reacts to |

@@ -75,13 +75,13 @@ commands failed, nor on a ledger of one member. At a load of 450, the run of thr
 4. **[The old publisher won after a restore](bugs/fixed/old-publisher-wins-after-restore.md).** Fixed by 5391ac64.
 5. **[A silent member delayed each query](bugs/fixed/silent-member-delays-each-query.md).** Since fixed.
 6. **Last values vanished silently** when the relays restarted or moved one by one while no publisher ran: all 50, with no gap or warning. After fa1eae45 all 50 stay in both cases.
-   [A restart of all at once](bugs/lost-last-values-are-no-gap.md) is **open**.
+   [A restart of all at once](bugs/fixed/lost-last-values-are-no-gap.md) was fixed later.
 7. **An exit among the last values repeats them all,** so `--latest --count 2` with a cursor file never advances. The guide now states it.
 8. **A false restart stopped a jury's proof of skips.** A dropper of 30% of 4,000 messages a second escaped in 0 of 32 virtual runs before 0b931771, in 3 after it, and in 20 after 19474a9c, which paused
    every seat for an announced restart. Its test had one seed, and was made an expected failure when that failed. 0516e253 pauses only counting seats; that change alone gave 1 of 32.
 9. **A subscriber panicked** when a departed relay delivered a batch while the route was empty, as when all relays enter maintenance together. 41 of 48 processes died, all of which had been paused or cut off.
    befb9ec has the same index into the route, and was not tried. After 16284f06 none of 24 died. They then wait for an issuer, as documented; on an earlier commit those that survived caught up within a second of its return.
-10. **[A provisional run blames an earlier restore](bugs/provisional-start-blames-earlier-restore.md). Open,** so `make robustness` can fail.
+10. **[A provisional run blames an earlier restore](bugs/fixed/provisional-start-blames-earlier-restore.md).** Since fixed.
 
 ## Changed tests
 

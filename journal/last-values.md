@@ -43,7 +43,7 @@ a stream must flow wherever publisher, relay and subscriber reach each other.
 
 ## Known costs
 
-- If all relays lose a stopped stream at once, a subscriber [cannot tell](bugs/lost-last-values-are-no-gap.md) that from a stream without values.
+- If all relays lose a stopped stream at once, a subscriber gets a gap from the [recorded end](recorded-ends.md).
 - A relay can tell a start at the latest from an auditor's, as it could before.
 - If every relay that answers an issuer colludes, it can show an old frame, and get the keys of any past hour for an admitted account.
 - A join while a publisher repeats values after hours of silence may lack their keys. It gets a gap after 15 s.

@@ -14,7 +14,7 @@ A *run* is one publisher's session on one stream, named by a random ID. It numbe
 *run log*: the highest generation given out, the last two runs, and each earlier run that may still confirm.
 
 1. **Register.** The publisher reads the log, submits a start, and reads again. The start is a compare-and-swap on the
-   log's generation, under the current key of an open stream, at most 30 s ahead of the ledger's time. The run's first
+   log's generation, under the current key of an open stream, [at most 2 s ahead](start-order.md) of the ledger's time. The run's first
    frames name the predecessor's last message, or say *uncertain*. An empty run passes on what it was given.
 2. **Lease.** A message is confirmed when a majority of the publisher's route has acknowledged it, and it was published
    before the end of a *lease*: 99% of `max_offline` from **sending** a linearizable read that showed the run last in the
@@ -34,7 +34,7 @@ A *run* is one publisher's session on one stream, named by a random ID. It numbe
    without a pause or a gap. The 5 s let a live provisional standby register first, and limit false hints.
 8. **Close.** The last grant has the last run. A subscriber repairs up to its end. If it has none, the subscriber waits
    10 s for one from an issuer or a relay, and then reports a possible gap.
-9. **Restore.** A restore adds an anonymous unended run to every open stream, 30 s ahead. Publishers register again. So does a stream
+9. **Restore.** A restore adds an anonymous unended run to every open stream, 2 s ahead. Publishers register again. So does a stream
    that is created within `max_offline` after it, because the lost history may have had one with that ID and name.
 
 Relays store nothing, and safety does not depend on them. A move needs no agreement.
@@ -44,13 +44,13 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 | Case | Rule |
 |---|---|
 | Stolen key | Routes give each former key its last generation, so the generation selects the one key that verifies a frame. Nothing is rewound. Relays take a former key's frames for 2 s more, so that its publisher can end its run. A subscriber that followed the thief above the real run gets a gap that covers that run, after a renumbering. Until the replacement the thief can forge ends, so P9 does not hold for that key's runs. |
-| Future generations | The ledger allows 30 s, relays and subscribers 60 s. |
+| Future generations | The ledger allows 2 s, relays and subscribers 60 s. |
 | Clock drift | Up to 1% between a publisher and the ledger. A cloned memory image, or a ledger clock that jumps ahead, is outside the model. |
 | Index overflow | A run renumbers at half of its 2^26 numbers, so at least 33 million messages are confirmed in an outage. At the limit it turns provisional. |
 | Change of `max_offline` | A run keeps the greatest value that it may have read. |
 | Crash loops | The log has at most 16 runs. The oldest two merge into an anonymous one. |
 | Start order | A publisher that has not registered yields to an unended run that began over 5 s after its own start. |
-| Fees | A transaction is free if it changes at least one log for each fee unit. Generations bound such changes to 16 starts a second. One transaction has 1,000 streams. |
+| Fees | A transaction is free if it changes one log for every two fee units beyond the first. Generations bound such changes to 16 starts a second. One transaction has 1,000 streams. |
 | Migration | Generations were already times, so stored sequence numbers and cursors stay below new ones. Every log starts empty: a cursor of wire 2 gets one possible gap. `runs.json` and `sequences.json` are no longer read. Wire 3 has its own signature domain. |
 
 ## Limits
@@ -59,7 +59,6 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 |---|---|
 | A lying ledger leader answers a read with an old log | `GetRunLogs` needs two members, which stops a lying follower. It does not stop the leader: a follower takes its read index from the leader, which can keep it behind, and both then return the old log. That lengthens a lease, so a superseded run can confirm unreported. The planted bug `stale-read` shows the effect; the two-member case was read from the code, not run. |
 | A restore loses a rise of `max_offline`, or its backup precedes rules 4 | The anonymous run ends too early, or is missing. |
-| Every relay restarts after the last `Close`, or is replaced | A new subscription starts at 0, and reports a [needless gap](bugs/start-at-empty-relays-gives-gap.md) at the next run. |
 | Anyone can state a false cursor | It costs a renumbering, which is free. The wait doubles with each, up to half of the retention time. |
 
 ## The simulation
@@ -74,9 +73,9 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 The last two showed in 3 of 240,000 histories. After their fixes 600,000 further ones had no violation. The checker finds 15 planted bugs, but
 not a relay that omits a subscriber's cursor, which a test of `test/datapath` covers.
 
-With routes in the stream, 750,000 histories of three profiles had no silent loss, and one [needless gap](bugs/start-at-empty-relays-gives-gap.md); two more needless gaps were a
+With routes in the stream, 750,000 histories of three profiles had no silent loss, and one [needless gap](bugs/fixed/start-at-empty-relays-gives-gap.md); two more needless gaps were a
 [repair that preceded the backfill](bugs/fixed/repair-precedes-backfill.md). A new check, that a superseded publisher has a successor, then found
-[one bug that is fixed](bugs/fixed/restart-yields-to-crashed-run.md) and [two](bugs/provisional-start-yields-to-earlier-run.md) that are [open](bugs/restore-during-takeover-stops-both.md).
+[one bug that is fixed](bugs/fixed/restart-yields-to-crashed-run.md) and [two](bugs/fixed/provisional-start-yields-to-earlier-run.md) [more](bugs/fixed/restore-during-takeover-stops-both.md), fixed later.
 With that fix, 450,000 further histories of all four profiles had no silent loss or needless gap.
 
 ## Options

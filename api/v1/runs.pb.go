@@ -93,8 +93,9 @@ type Run struct {
 	// The run's latest generation.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Unless 0, only one process at a time has this value.
-	LockId      uint64 `protobuf:"fixed64,3,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
-	StartedAtMs int64  `protobuf:"varint,4,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	LockId uint64 `protobuf:"fixed64,3,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	// When the application asked for the stream, by the publisher's network time.
+	StartedAtMs int64 `protobuf:"varint,4,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	// The greatest StreamSettings.max_offline_ms that the run may have read.
 	MaxOfflineMs int64 `protobuf:"varint,5,opt,name=max_offline_ms,json=maxOfflineMs,proto3" json:"max_offline_ms,omitempty"`
 	// When the run can no longer confirm a new message. It is 0 until the first seal after the start of its successor.
@@ -202,8 +203,10 @@ type RunEnd struct {
 	TimeMs          int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// A moving average of the stream's messages in 1,000 epochs, which the next publisher continues.
 	MessagesPerKiloepoch uint64 `protobuf:"varint,4,opt,name=messages_per_kiloepoch,json=messagesPerKiloepoch,proto3" json:"messages_per_kiloepoch,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Empty, or the head proof of the run's RunEnd frame, which empty relays show to subscribers. A log keeps only its latest.
+	HeadProof     []byte `protobuf:"bytes,5,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunEnd) Reset() {
@@ -264,6 +267,13 @@ func (x *RunEnd) GetMessagesPerKiloepoch() uint64 {
 	return 0
 }
 
+func (x *RunEnd) GetHeadProof() []byte {
+	if x != nil {
+		return x.HeadProof
+	}
+	return nil
+}
+
 // FormerPublisher is a replaced publisher key. It verifies the generations above those of the key before it.
 type FormerPublisher struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -319,7 +329,7 @@ func (x *FormerPublisher) GetLastGeneration() uint64 {
 }
 
 // UpdateRuns skips each change that its signer may not make or that is outdated, so the sender reads the logs afterward.
-// It is free if it changes at least one log for each of its fee units.
+// It is free if it has at most one fee unit, and two more for each log that it changes.
 type UpdateRuns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000, by ascending stream_id.
@@ -441,12 +451,14 @@ func (x *RunUpdate) GetStoppedThroughGeneration() uint64 {
 type RunStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Above known_generation, and at most 30 s ahead of the ledger's time.
+	// Above known_generation, and at most 2 s ahead of the ledger's time.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Must equal RunLog.generation.
 	KnownGeneration uint64 `protobuf:"varint,3,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
 	// Each earlier run with this Run.lock_id has stopped.
-	LockId        uint64 `protobuf:"fixed64,4,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	LockId uint64 `protobuf:"fixed64,4,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	// As in Run. The default is the ledger's time.
+	StartedAtMs   int64 `protobuf:"varint,5,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +517,13 @@ func (x *RunStart) GetKnownGeneration() uint64 {
 func (x *RunStart) GetLockId() uint64 {
 	if x != nil {
 		return x.LockId
+	}
+	return 0
+}
+
+func (x *RunStart) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
 	}
 	return 0
 }
@@ -753,12 +772,14 @@ const file_streamjury_v1_runs_proto_rawDesc = "" +
 	"\flease_end_ms\x18\x06 \x01(\x03R\n" +
 	"leaseEndMs\x12\x18\n" +
 	"\astopped\x18\a \x01(\bR\astopped\x12'\n" +
-	"\x03end\x18\b \x01(\v2\x15.streamjury.v1.RunEndR\x03end\"\xa7\x01\n" +
+	"\x03end\x18\b \x01(\v2\x15.streamjury.v1.RunEndR\x03end\"\xc6\x01\n" +
 	"\x06RunEnd\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12)\n" +
 	"\x10uncertain_before\x18\x02 \x01(\x04R\x0funcertainBefore\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x124\n" +
-	"\x16messages_per_kiloepoch\x18\x04 \x01(\x04R\x14messagesPerKiloepoch\"L\n" +
+	"\x16messages_per_kiloepoch\x18\x04 \x01(\x04R\x14messagesPerKiloepoch\x12\x1d\n" +
+	"\n" +
+	"head_proof\x18\x05 \x01(\fR\theadProof\"L\n" +
 	"\x0fFormerPublisher\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\"@\n" +
@@ -769,14 +790,15 @@ const file_streamjury_v1_runs_proto_rawDesc = "" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12-\n" +
 	"\x05start\x18\x02 \x01(\v2\x17.streamjury.v1.RunStartR\x05start\x12+\n" +
 	"\x04ends\x18\x03 \x03(\v2\x17.streamjury.v1.EndedRunR\x04ends\x12<\n" +
-	"\x1astopped_through_generation\x18\x04 \x01(\x04R\x18stoppedThroughGeneration\"~\n" +
+	"\x1astopped_through_generation\x18\x04 \x01(\x04R\x18stoppedThroughGeneration\"\xa2\x01\n" +
 	"\bRunStart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x10known_generation\x18\x03 \x01(\x04R\x0fknownGeneration\x12\x17\n" +
-	"\alock_id\x18\x04 \x01(\x06R\x06lockId\"C\n" +
+	"\alock_id\x18\x04 \x01(\x06R\x06lockId\x12\"\n" +
+	"\rstarted_at_ms\x18\x05 \x01(\x03R\vstartedAtMs\"C\n" +
 	"\bEndedRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.streamjury.v1.RunEndR\x03end\"2\n" +

@@ -84,6 +84,11 @@ func (m *RunEnd) CloneVT() *RunEnd {
 	r.UncertainBefore = m.UncertainBefore
 	r.TimeMs = m.TimeMs
 	r.MessagesPerKiloepoch = m.MessagesPerKiloepoch
+	if rhs := m.HeadProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HeadProof = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -175,6 +180,7 @@ func (m *RunStart) CloneVT() *RunStart {
 	r.Generation = m.Generation
 	r.KnownGeneration = m.KnownGeneration
 	r.LockId = m.LockId
+	r.StartedAtMs = m.StartedAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +390,9 @@ func (this *RunEnd) EqualVT(that *RunEnd) bool {
 	if this.MessagesPerKiloepoch != that.MessagesPerKiloepoch {
 		return false
 	}
+	if string(this.HeadProof) != string(that.HeadProof) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -507,6 +516,9 @@ func (this *RunStart) EqualVT(that *RunStart) bool {
 		return false
 	}
 	if this.LockId != that.LockId {
+		return false
+	}
+	if this.StartedAtMs != that.StartedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -807,6 +819,13 @@ func (m *RunEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeadProof) > 0 {
+		i -= len(m.HeadProof)
+		copy(dAtA[i:], m.HeadProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadProof)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.MessagesPerKiloepoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MessagesPerKiloepoch))
 		i--
@@ -1014,6 +1033,11 @@ func (m *RunStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LockId != 0 {
 		i -= 8
@@ -1332,6 +1356,10 @@ func (m *RunEnd) SizeVT() (n int) {
 	if m.MessagesPerKiloepoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MessagesPerKiloepoch))
 	}
+	l = len(m.HeadProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1412,6 +1440,9 @@ func (m *RunStart) SizeVT() (n int) {
 	}
 	if m.LockId != 0 {
 		n += 9
+	}
+	if m.StartedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1941,6 +1972,40 @@ func (m *RunEnd) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadProof = append(m.HeadProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.HeadProof == nil {
+				m.HeadProof = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2398,6 +2463,25 @@ func (m *RunStart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LockId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAtMs", wireType)
+			}
+			m.StartedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

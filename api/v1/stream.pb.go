@@ -362,7 +362,9 @@ type SubscribeAck struct {
 	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
 	// True when the relay may lack messages that it has acknowledged, or that were confirmed in its absence: it has left the
 	// stream, or has had no Heartbeat or RunEnd from a publisher since it started, joined or returned.
-	HeadRestored  bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
+	HeadRestored bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
+	// RunEnd.head_proof of the stream's run log, if that is later than head_proof. It says nothing about the feed.
+	RecordedEnd   []byte `protobuf:"bytes,9,opt,name=recorded_end,json=recordedEnd,proto3" json:"recorded_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *SubscribeAck) GetHeadRestored() bool {
 		return x.HeadRestored
 	}
 	return false
+}
+
+func (x *SubscribeAck) GetRecordedEnd() []byte {
+	if x != nil {
+		return x.RecordedEnd
+	}
+	return nil
 }
 
 // Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
@@ -1399,7 +1408,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12!\n" +
-	"\fsince_micros\x18\x04 \x01(\x03R\vsinceMicrosJ\x04\b\x03\x10\x04\"\xeb\x01\n" +
+	"\fsince_micros\x18\x04 \x01(\x03R\vsinceMicrosJ\x04\b\x03\x10\x04\"\x8e\x02\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
@@ -1407,7 +1416,8 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x126\n" +
 	"\x17service_key_endorsement\x18\x05 \x01(\fR\x15serviceKeyEndorsement\x12#\n" +
-	"\rhead_restored\x18\x06 \x01(\bR\fheadRestoredJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"6\n" +
+	"\rhead_restored\x18\x06 \x01(\bR\fheadRestored\x12!\n" +
+	"\frecorded_end\x18\t \x01(\fR\vrecordedEndJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"6\n" +
 	"\x05Renew\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\"u\n" +
 	"\x06Repair\x12\x1d\n" +

@@ -103,6 +103,11 @@ func (m *SubscribeAck) CloneVT() *SubscribeAck {
 		copy(tmpBytes, rhs)
 		r.ServiceKeyEndorsement = tmpBytes
 	}
+	if rhs := m.RecordedEnd; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RecordedEnd = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -526,6 +531,9 @@ func (this *SubscribeAck) EqualVT(that *SubscribeAck) bool {
 		return false
 	}
 	if this.HeadRestored != that.HeadRestored {
+		return false
+	}
+	if string(this.RecordedEnd) != string(that.RecordedEnd) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1128,6 +1136,13 @@ func (m *SubscribeAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecordedEnd) > 0 {
+		i -= len(m.RecordedEnd)
+		copy(dAtA[i:], m.RecordedEnd)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordedEnd)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.HeadRestored {
 		i--
@@ -2049,6 +2064,10 @@ func (m *SubscribeAck) SizeVT() (n int) {
 	if m.HeadRestored {
 		n += 2
 	}
+	l = len(m.RecordedEnd)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2893,6 +2912,40 @@ func (m *SubscribeAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeadRestored = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordedEnd = append(m.RecordedEnd[:0], dAtA[iNdEx:postIndex]...)
+			if m.RecordedEnd == nil {
+				m.RecordedEnd = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

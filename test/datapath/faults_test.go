@@ -116,7 +116,7 @@ func (n *testNetwork) startRelay(started *testRelay) {
 	started.listenerConfig.Address, started.listenerConfig.WebSocketAddress = endpoints.Addr().String(), endpoints.WebSocketAddr().String()
 	server, err := relay.Start(relay.Config{
 		Network: n.ledger.Client.NetworkID(), Key: started.listenerConfig.Key, EpochLength: n.epochLength, Limits: n.relayLimits, Logger: n.logger,
-		Dial:     n.partition.newDialer(started.listenerConfig.Address),
+		Dial: n.partition.newDialer(started.listenerConfig.Address), GetRunLogs: n.ledger.Client.GetRunLogs,
 		Listener: filteringListener{Listener: endpoints, relay: started}, OnLossReport: func(report relay.LossReport) { n.lossReports <- report },
 	})
 	require.NoError(n.t, err)

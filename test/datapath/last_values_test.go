@@ -21,7 +21,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -215,9 +214,17 @@ func TestLastValuesThatEveryRelayHasLostAreAGap(t *testing.T) {
 	n.forgetLastMessages()
 	request := n.newWatchRequest(streamName)
 	request.StartAtLatest = true
-	var violation error
-	if first := n.readEvents(n.watch(request), 1)[0]; first != streamName+" gap" {
-		violation = fmt.Errorf("the first event is %q", first)
-	}
-	expectedfailure.Require(t, "lost-last-values-are-no-gap", violation, "quotes live")
+	require.Equal(t, []string{streamName + " gap", streamName + " live"}, n.readEvents(n.watch(request), 2))
+}
+
+func TestStartAtEmptyRelaysReportsNoGapForEarlierMessages(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	n.forgetLastMessages()
+	subscription, err := n.trySubscribe(n.ctx, subscriber.Config{}, n.newRequest())
+	require.NoError(t, err)
+	n.openPublisher()
+	n.publishBatches(1)
+	message, err := subscription.Next(n.ledger.NewContext())
+	require.NoError(t, err)
+	require.Equal(t, n.lastSequence, message.Sequence)
 }

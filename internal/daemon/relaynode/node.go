@@ -47,6 +47,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
+		GetRunLogs:   node.Client.GetRunLogs,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})

@@ -19,6 +19,8 @@ const (
 	maxOfflineMs = 30 * 24 * 3600 * 1000
 	// maxEndsPerUpdate covers a run and its predecessor.
 	maxEndsPerUpdate = 2
+	// unitsPerRunUpdate is the size of the largest update of one log, in fee units.
+	unitsPerRunUpdate = 2
 )
 
 func (s *State) hasRunLogs() bool { return s.rules.version >= runlog.RulesVersion }
@@ -74,8 +76,8 @@ func (s *State) computeRunLog(signer identity.PublicKey, update *apiv1.RunUpdate
 	return log
 }
 
-// isFreeRunUpdate selects an UpdateRuns that changes a log for each of its fee units. Generations bound a stream to 16 starts
-// a second, and each run ends once.
+// isFreeRunUpdate selects an UpdateRuns that changes a log for every two fee units beyond the first, which fit a start and two
+// ends. Generations bound a stream to 16 starts a second, and each run ends once.
 func (s *State) isFreeRunUpdate(checked transaction.Checked) bool {
 	updates, unpaidCount := checked.Body.GetUpdateRuns().GetUpdates(), checked.CountFeeUnits()
 	if len(updates) == 0 || validateRunUpdates(updates) != nil {
@@ -85,9 +87,10 @@ func (s *State) isFreeRunUpdate(checked transaction.Checked) bool {
 		if s.computeRunLog(checked.Signer, update) == nil {
 			continue
 		}
-		if unpaidCount--; unpaidCount == 0 {
+		if unpaidCount <= 1+unitsPerRunUpdate {
 			return true
 		}
+		unpaidCount -= unitsPerRunUpdate
 	}
 	return false
 }
@@ -155,7 +158,11 @@ func (s *State) getLastRun(closed *stream) *apiv1.Run {
 	if !s.hasRunLogs() {
 		return nil
 	}
-	return cmp.Or(runlog.GetLastRun(closed.RunLog).CloneVT(), &apiv1.Run{End: new(apiv1.RunEnd)})
+	last := cmp.Or(runlog.GetLastRun(closed.RunLog).CloneVT(), &apiv1.Run{End: new(apiv1.RunEnd)})
+	if last.End != nil {
+		last.End.HeadProof = nil
+	}
+	return last
 }
 
 // GetStreamRuns returns an empty message for an unknown ID.

@@ -97,6 +97,9 @@ func TestLockSponsorAndLateEndEachStopASupersededRun(t *testing.T) {
 func TestRunLogOfACrashLoopIsBoundedAndStillOverlaps(t *testing.T) {
 	network := launchRunsNetwork(t)
 	for id := range uint64(100) {
+		if id%16 == 0 {
+			network.AdvanceRound()
+		}
 		require.True(t, network.startRun(id+1, 0))
 	}
 	runs := network.getLog().GetRuns()
@@ -145,8 +148,23 @@ func TestRestoreAddsARunAboveEveryForgottenGeneration(t *testing.T) {
 func TestOnlyEffectiveRunUpdatesAreFree(t *testing.T) {
 	network := launchRunsNetwork(t)
 	for id := range uint64(400) { // The key has 288 free units, and no balance.
+		if id%16 == 0 {
+			network.AdvanceRound()
+		}
 		require.True(t, network.startRun(id+1, 0))
 		require.True(t, network.endRun(publisher, id+1))
+	}
+	newEnd := func(id uint64) *apiv1.EndedRun {
+		return &apiv1.EndedRun{Id: id, End: &apiv1.RunEnd{LastSequence: 7, TimeMs: -1, MessagesPerKiloepoch: 1 << 63, HeadProof: make([]byte, wire.ProofSize)}}
+	}
+	for id := uint64(1000); id < 1800; id += 2 { // The largest update has a start and two ends.
+		if id%16 == 0 {
+			network.AdvanceRound()
+		}
+		require.True(t, network.startRun(id, 0))
+		require.True(t, network.submitUpdate(publisher, &apiv1.RunUpdate{Start: network.newStart(id+1, 1), Ends: []*apiv1.EndedRun{newEnd(id), newEnd(id + 1)}}))
+		require.Empty(t, network.getLog().Runs[0].End.HeadProof, "an earlier proof")
+		require.Len(t, runlog.GetEndProof(network.getLog()), wire.ProofSize)
 	}
 	var code apiv1.RejectionCode
 	for range 400 {

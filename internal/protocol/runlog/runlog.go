@@ -18,8 +18,9 @@ const (
 	RulesVersion = 4
 	// DefaultMaxOffline applies to a stream whose settings have no max_offline_ms.
 	DefaultMaxOffline = time.Hour
-	// MaxLead is how far a registered generation may be ahead of the ledger's time.
-	MaxLead = 30 * time.Second
+	// MaxLead is how far a registered generation may be ahead of the ledger's time. It is one default round, so that a stream
+	// can use every generation, and no more, so that generations order the publishers' starts.
+	MaxLead = 2 * time.Second
 	// MaxBatchSize bounds the streams of one UpdateRuns or GetRunLogs.
 	MaxBatchSize = 1000
 	// maxRunCount bounds the log of a publisher that crashes repeatedly.
@@ -87,7 +88,7 @@ func StartRun(log *apiv1.RunLog, start *apiv1.RunStart, now protocol.Timestamp, 
 	}
 	appendRun(log, now, &apiv1.Run{
 		Id: start.Id, Generation: start.Generation, LockId: start.LockId, MaxOfflineMs: maxOfflineMs,
-		StartedAtMs: min(int64(now), wire.Generation(start.Generation).GetEndTime().UnixMilli()),
+		StartedAtMs: min(cmp.Or(start.StartedAtMs, int64(now)), int64(now.Add(MaxLead))),
 	})
 	return true
 }
@@ -105,7 +106,7 @@ func appendRun(log *apiv1.RunLog, now protocol.Timestamp, added *apiv1.Run) {
 // EndRun reports whether it has recorded the end. A run keeps its first one.
 func EndRun(log *apiv1.RunLog, ended *apiv1.EndedRun) bool {
 	run, end := FindRun(log, ended.GetId()), ended.GetEnd()
-	if run == nil || run.End != nil || end == nil {
+	if run == nil || run.End != nil || end == nil || len(end.HeadProof) != 0 && len(end.HeadProof) != wire.ProofSize {
 		return false
 	}
 	// The next run's frames could not name an end in a provisional generation, which may be above their own.
@@ -115,7 +116,27 @@ func EndRun(log *apiv1.RunLog, ended *apiv1.EndedRun) bool {
 		return !wasStopped
 	}
 	run.End = end.CloneVT()
+	for _, earlier := range log.Runs[:max(0, findLastProof(log))] {
+		if earlier.End != nil {
+			earlier.End.HeadProof = nil
+		}
+	}
 	return true
+}
+
+func findLastProof(log *apiv1.RunLog) (index int) {
+	for index = len(log.GetRuns()) - 1; index >= 0 && len(log.Runs[index].End.GetHeadProof()) == 0; {
+		index--
+	}
+	return index
+}
+
+// GetEndProof returns the unverified proof of the latest end that has one, or nil.
+func GetEndProof(log *apiv1.RunLog) wire.HeadProof {
+	if index := findLastProof(log); index >= 0 {
+		return log.Runs[index].End.HeadProof
+	}
+	return nil
 }
 
 // StopRuns reports whether it has marked any of the runs through generation as stopped.
@@ -169,7 +190,8 @@ func RecordRestore(log *apiv1.RunLog, restoredAt protocol.Timestamp, maxOfflineM
 	appendRun(log, restoredAt, &apiv1.Run{Generation: log.Generation, MaxOfflineMs: maxOfflineMs})
 }
 
-// NewEnd returns what the header of a RunEnd frame states.
-func NewEnd(header wire.Header) *apiv1.RunEnd {
-	return &apiv1.RunEnd{LastSequence: uint64(header.Previous), UncertainBefore: uint64(header.UncertainBefore), TimeMs: header.GetPublishTime().UnixMilli()}
+// NewEnd returns what the valid proof of a RunEnd frame states.
+func NewEnd(proof wire.HeadProof) *apiv1.RunEnd {
+	header, _ := proof.DecodeHeader()
+	return &apiv1.RunEnd{LastSequence: uint64(header.Previous), UncertainBefore: uint64(header.UncertainBefore), TimeMs: header.GetPublishTime().UnixMilli(), HeadProof: proof}
 }

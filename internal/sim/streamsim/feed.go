@@ -34,7 +34,7 @@ func (f *feed) sendFrame(kind subscribercore.LinkEventKind, frame wire.Frame) {
 
 func (f *feed) setMode(mode subscribercore.Mode) {
 	r := f.relay
-	if r.isClosed() && mode.Start == subscribercore.StartNew {
+	if r.isClosed() && (mode.Start == subscribercore.StartNew || !r.hasStream) || r.awaitsRecordedEnd && r.isStalled() {
 		f.sendRefusal()
 		return
 	}
@@ -44,6 +44,9 @@ func (f *feed) setMode(mode subscribercore.Mode) {
 	_, f.frameCount = r.log.GetEmptyFrame()
 	r.log.RecordCursor(f.cursor, protocol.NewTimestamp(r.now))
 	event := subscribercore.LinkEvent{Kind: subscribercore.LinkAck, Header: r.log.GetLatest(), After: f.cursor, IsStalled: f.isStalled, IsRestored: ack.HeadRestored}
+	if end, _ := wire.HeadProof(ack.RecordedEnd).DecodeHeader(); end.RunID != 0 {
+		event.RecordedEnd = &end
+	}
 	if frames := r.record.frames; r.isLiar && len(frames) > 0 && r.Profile != Clean {
 		event.Header, event.IsStalled, event.IsRestored = decodeHeader(frames[r.random.IntN(len(frames))]), false, false
 	}

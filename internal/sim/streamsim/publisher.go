@@ -3,11 +3,11 @@ package streamsim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
@@ -43,8 +43,8 @@ type publisher struct {
 	endedAt time.Time
 	// exitedAt is zero while the process runs.
 	startedAt, exitedAt time.Time
-	// startsBelowLog means that the ledger's generation was above this one's clock. hasYielded excludes a takeover after End.
-	startsBelowLog, isRegistered, hasYielded bool
+	// hasYielded excludes a takeover after End. blamesRestore means that a confirmation has failed with that cause.
+	hasYielded, blamesRestore bool
 }
 
 func (w *world) startPublisher(hostIndex int) *publisher {
@@ -58,7 +58,6 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 	p := &publisher{world: w, host: h, id: wire.RunID(len(w.record.keyIndexes) + 1), keyIndex: h.view.keyIndex, startedAt: w.now}
 	w.record.publishers = append(w.record.publishers, p)
 	key, lockID, clockError := publisherKeys[p.keyIndex], uint64(hostIndex+1), -w.drawDuration(maxClockError)
-	p.startsBelowLog = w.ledger.log.Generation >= uint64(wire.GetMinGeneration(w.now.Add(clockError)))
 	maxRunLength := 0
 	if w.Profile != Clean && w.isOneIn(4) {
 		maxRunLength = 8
@@ -133,6 +132,7 @@ func (p *publisher) publishMessage() {
 	p.applyEvent(func() {
 		if sequence, err := p.core.Publish(p.now, "", nil); err == nil {
 			p.trace("run %d publishes %s", p.id, formatSequence(sequence))
+			p.record.lastPublished = sequence
 			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now})
 			p.core.RequestConfirmation(p.now)
 		}
@@ -162,7 +162,9 @@ func (p *publisher) applyEvent(event func()) {
 			p.trace("run %d confirms %s", p.id, formatSequence(waiting.sequence))
 			p.record.confirmed = append(p.record.confirmed, waiting)
 		}
-		p.hasFailed = p.hasFailed || isFinal && err != nil
+		if isFinal && err != nil {
+			p.hasFailed, p.blamesRestore = true, p.blamesRestore || strings.Contains(err.Error(), "restored")
+		}
 		return isFinal
 	})
 	p.exchangeRuns()
@@ -200,7 +202,6 @@ func (p *publisher) exchangeRuns() {
 	p.sendToLedger(func() {
 		if update != nil {
 			p.applyUpdate(p.keyIndex, update)
-			p.isRegistered = p.isRegistered || runlog.FindRun(p.ledger.log, uint64(p.id)) != nil
 		}
 		sentAt := p.now
 		p.sendToLedger(func() { p.returnRead(p.readLedger(p.keyIndex, sentAt)) })

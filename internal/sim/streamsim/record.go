@@ -18,16 +18,18 @@ var (
 	ErrNoProgress  = errors.New("no progress after the faults")
 	ErrNeedlessGap = errors.New("gap in a clean history")
 	ErrNoSuccessor = errors.New("superseded without a successor")
+	ErrWrongCause  = errors.New("blames a restore, and none has followed its start")
 )
 
 // record has what the applications saw, and nothing of the cores' state.
 type record struct {
 	// frames has everything that a publisher has written, and keyIndexes the key of each run.
-	frames       []wire.Frame
-	keyIndexes   map[uint64]int
-	publishers   []*publisher
-	confirmed    []*message
-	restoreTimes []time.Time
+	frames        []wire.Frame
+	keyIndexes    map[uint64]int
+	publishers    []*publisher
+	confirmed     []*message
+	restoreTimes  []time.Time
+	lastPublished protocol.Sequence
 	// isHealed is true once the faults have ended. The last publisher starts at healedAt, unless the stream is closed.
 	isHealed bool
 	healedAt time.Time
@@ -46,7 +48,8 @@ type report struct {
 }
 
 type consumer struct {
-	start, lastDelivered protocol.Sequence
+	// lastEarlier is the last message that was published before the start.
+	start, lastEarlier, lastDelivered protocol.Sequence
 	// closedAt is when the stream closed for the subscription. A restore can reopen it.
 	startedAt, closedAt, endedAt time.Time
 	// isLatest means that the first message precedes the subscription, and is not owed.
@@ -58,7 +61,7 @@ func (s *subscriber) recordAction(action subscribercore.Action) {
 	switch c := &s.consumer; action.Kind {
 	case subscribercore.ActionStart:
 		if c.startedAt.IsZero() {
-			c.start, c.startedAt = action.After, s.now
+			c.start, c.lastEarlier, c.startedAt = action.After, s.record.lastPublished, s.now
 			if c.isLatest {
 				c.start++
 			}
@@ -116,27 +119,21 @@ func (w *world) checkSuccession() error {
 		isSuccessor := func(other *publisher) bool {
 			return !other.core.IsSuperseded() && other.startedAt.Before(w.record.healedAt) && (other.exitedAt.IsZero() || other.exitedAt.After(stopped.startedAt))
 		}
-		if stopped.hasYielded && stopped.startedAt.Before(w.record.healedAt) && !slices.ContainsFunc(w.record.publishers, isSuccessor) && !stopped.isBelowEarlierRun() {
+		if stopped.hasYielded && stopped.startedAt.Before(w.record.healedAt) && !slices.ContainsFunc(w.record.publishers, isSuccessor) {
 			return fmt.Errorf("seed %d: run %d is %w", w.Seed, stopped.id, ErrNoSuccessor)
+		}
+		if stopped.blamesRestore && !slices.ContainsFunc(w.record.restoreTimes, stopped.startedAt.Before) {
+			return fmt.Errorf("seed %d: run %d %w", w.Seed, stopped.id, ErrWrongCause)
 		}
 	}
 	return nil
-}
-
-// isBelowEarlierRun recognizes the open bug provisional-start-yields-to-earlier-run.
-func (p *publisher) isBelowEarlierRun() bool {
-	generation := wire.GetMinGeneration(p.startedAt.Add(-maxClockError))
-	return !p.isRegistered && (p.startsBelowLog || slices.ContainsFunc(p.record.frames, func(frame wire.Frame) bool {
-		run := decodeHeader(frame).GetRun()
-		return run.ID < p.id && run.Generation >= generation
-	}))
 }
 
 func (w *world) checkConsumer(c *consumer, result *Result) error {
 	var last protocol.Sequence
 	for _, seen := range c.reports {
 		switch {
-		case seen.runID == 0 && w.Profile == Clean && (!c.isLatest || seen.until > c.start):
+		case seen.runID == 0 && w.Profile == Clean && (!c.isLatest || seen.until > c.lastEarlier):
 			return fmt.Errorf("%w: (%s, %s]", ErrNeedlessGap, formatSequence(seen.after), formatSequence(seen.until))
 		case seen.runID == 0:
 			result.GapCount++

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
@@ -23,6 +24,10 @@ type relay struct {
 
 	view view
 	log  relaycore.Log
+	// awaitsRecordedEnd is true during the first query of the ledger, and hasRecordedEnd after one has succeeded.
+	awaitsRecordedEnd, hasRecordedEnd bool
+	// hasStream is false until the relay is first assigned after its start.
+	hasStream bool
 	// leftAt is when the stream left the relay's view, and replacedAt when the key after replacedKeyIndex entered it.
 	leftAt, replacedAt time.Time
 	replacedKeyIndex   int
@@ -64,7 +69,22 @@ func (r *relay) forgetStream() {
 	for _, closed := range r.connections {
 		closed.isClosed = true
 	}
-	r.log, r.feeds, r.heardAt = relaycore.Log{}, nil, time.Time{}
+	r.log, r.feeds, r.heardAt, r.hasStream = relaycore.Log{}, nil, time.Time{}, r.leftAt.IsZero()
+	r.loadRecordedEnd()
+}
+
+func (r *relay) loadRecordedEnd() {
+	r.awaitsRecordedEnd, r.hasRecordedEnd = true, false
+	r.scheduleTask(r.now.Add(r.drawLatency()), func() {
+		r.awaitsRecordedEnd = false
+		r.readRecordedEnd()
+	})
+}
+
+func (r *relay) readRecordedEnd() {
+	if !r.hasRecordedEnd && !r.awaitsRecordedEnd && r.reachesLedger(r.side) && r.Bug != NoRecordedEnd {
+		r.log.RecordedEnd, r.hasRecordedEnd = runlog.GetEndProof(r.ledger.log), true
+	}
 }
 
 func (r *relay) pollLedger() {
@@ -76,12 +96,16 @@ func (r *relay) pollLedger() {
 			}
 		}
 		if r.view = latest; slices.Contains(latest.relays, r.id) && !latest.isClosed {
-			r.leftAt = time.Time{}
+			if !r.leftAt.IsZero() {
+				r.loadRecordedEnd()
+			}
+			r.leftAt, r.hasStream = time.Time{}, true
 		} else if r.leftAt.IsZero() {
 			r.leftAt = r.now
 			r.log.MarkHeadOutdated()
 		}
 	}
+	r.readRecordedEnd()
 	r.flushFeeds()
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 
@@ -22,6 +23,12 @@ var (
 )
 
 var profiles = map[string]streamsim.Profile{"all-faults": streamsim.AllFaults, "any-liars": streamsim.AnyLiars, "clean": streamsim.Clean, "overlaps": streamsim.Overlaps}
+
+// TestMain collects garbage rarely, because the live heap is tiny. That more than halves the time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(2000)
+	m.Run()
+}
 
 func TestHistoriesKeepThePromise(t *testing.T) {
 	for name, profile := range profiles {
@@ -84,6 +91,7 @@ func TestCheckerFindsEachPlantedBug(t *testing.T) {
 		{streamsim.ClosureIgnoresUnended, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
 		{streamsim.NoRenumbering, streamsim.AllFaults, streamsim.ErrNoProgress, false},
 		{streamsim.NoEndFromRelays, streamsim.Clean, streamsim.ErrNeedlessGap, false},
+		{streamsim.NoRecordedEnd, streamsim.Clean, streamsim.ErrNeedlessGap, true},
 		{streamsim.ReplacedKeyCannotDrain, streamsim.Clean, streamsim.ErrNeedlessGap, false},
 	} {
 		t.Run(string(row.bug), func(t *testing.T) {

@@ -1,6 +1,7 @@
 package streamsim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -149,8 +150,11 @@ func (s *subscriber) verifyEvent(keys view, event *subscribercore.LinkEvent) {
 	default:
 		event.Header, event.HasInvalidProof = wire.Header{}, true
 	}
+	if event.RecordedEnd != nil && !s.verifyHeader(keys, event.RecordedEnd) {
+		event.RecordedEnd = nil
+	}
 	if s.consumer.startedAt.IsZero() {
-		s.highestGeneration = max(s.highestGeneration, header.GetRun().Generation)
+		s.highestGeneration = max(s.highestGeneration, header.GetRun().Generation, cmp.Or(event.RecordedEnd, header).GetRun().Generation)
 	}
 	header.IsOverlapping = header.IsOverlapping && s.Bug != IgnoredOverlap
 	header.IsProvisional = header.IsProvisional && s.Bug != IgnoredProvisional

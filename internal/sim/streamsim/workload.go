@@ -143,6 +143,8 @@ func (w *world) injectCleanEvent() {
 	case l.isDown || l.isClosed:
 	case choice < 18 && running != nil && !isEnding:
 		w.moveStream(w.drawRoute())
+		w.advanceTime(w.drawDuration(pollInterval))
+		w.changeSubscribers() // Every relay of the new route may be empty.
 		w.advanceTime(4 * time.Second)
 	case choice == 18:
 		w.replaceKey()

@@ -32,8 +32,9 @@ const (
 type feed struct {
 	relay protocol.RelayID
 	state feedState
-	// proof is the relay's last verified frame, if that belongs to another publisher.
-	proof wire.Header
+	// proof is the relay's last verified frame, if that belongs to another publisher. endProof is its encoding, for a RunEnd.
+	proof    wire.Header
+	endProof wire.HeadProof
 	// subscriberCursor is the relay's last StreamAck.subscriber_cursor.
 	subscriberCursor protocol.Sequence
 	// isRunStalled is true if the relay reports that the publisher of proof has gone silent.

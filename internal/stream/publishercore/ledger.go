@@ -91,7 +91,6 @@ func (s *Stream) HandleRunLog(now time.Time, read LedgerRead) {
 func (s *Stream) findTakeover(now time.Time, own *apiv1.Run) string {
 	r, runs, last := &s.run, s.run.read.Log.GetRuns(), runlog.GetLastRun(s.run.read.Log)
 	generation := uint64(cmp.Or(r.registered, r.provisional))
-	networkTime := max(r.read.Time, protocol.NewTimestamp(s.config.GetNetworkTime())).Time() // The ledger's time is stale after an outage.
 	isLater := func(run *apiv1.Run) bool { return run != own && run.Id != 0 && run.Generation >= generation }
 	switch {
 	case generation != 0 && slices.ContainsFunc(runs, isLater):
@@ -99,8 +98,7 @@ func (s *Stream) findTakeover(now time.Time, own *apiv1.Run) string {
 	case own.GetStopped():
 		return "the sponsor has declared this publisher dead"
 	case s.config.LockID != 0 && last.GetLockId() == s.config.LockID: // An earlier run of this publisher, whose end is under way.
-	case len(runs) > 1 && runs[len(runs)-2].Id == 0: // After a restore a run registers again, so its start may be much earlier.
-	case r.registered == 0 && last.GetId() != 0 && !runlog.IsFinished(last) && s.followsOwnStart(now, networkTime, time.UnixMilli(last.StartedAtMs)):
+	case r.registered == 0 && last.GetId() != 0 && !runlog.IsFinished(last) && s.followsOwnStart(now, time.UnixMilli(last.StartedAtMs)):
 		return "it started later"
 	}
 	return ""
@@ -208,7 +206,10 @@ func (s *Stream) proposeGeneration(now time.Time, generation wire.Generation) {
 		s.scheduleRead(now.Add(maintenanceInterval)) // The ledger's time must advance first.
 		return
 	}
-	r.start = &apiv1.RunStart{Id: uint64(s.config.RunID), Generation: uint64(generation), KnownGeneration: r.read.Log.GetGeneration(), LockId: s.config.LockID}
+	r.start = &apiv1.RunStart{
+		Id: uint64(s.config.RunID), Generation: uint64(generation), KnownGeneration: r.read.Log.GetGeneration(), LockId: s.config.LockID,
+		StartedAtMs: s.getStartTime(now).UnixMilli(),
+	}
 	r.proposed = max(r.proposed, generation)
 	s.requestLedger()
 }

@@ -3,6 +3,7 @@ package publishercore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -30,9 +31,9 @@ func (s *Stream) recordRelayRun(now time.Time, feed *feed, state *apiv1.StreamAc
 	s.recordForeignRun(feed)
 	s.recordSilence(now)
 	r, proof := &s.run, feed.proof
-	// The ledger may have accepted any start that was proposed, and would then stop the other publisher too.
+	// Only a registered generation supersedes, and the ledger may have registered any that this run has proposed.
 	switch generation := proof.GetRun().Generation; {
-	case generation >= s.getGeneration() && !proof.IsProvisional, generation > s.getGeneration() && r.proposed == 0:
+	case generation >= max(s.getGeneration(), r.proposed) && !proof.IsProvisional:
 		s.stopAsSuperseded(fmt.Sprintf("relay %d follows generation %d, and this publisher has %d", feed.relay, generation, s.getGeneration()))
 	case s.isBlockedWithoutLedger(now, feed):
 		s.continueProvisionally(now, generation)
@@ -76,7 +77,9 @@ func (s *Stream) recordProof(feed *feed, proof wire.HeadProof) error {
 	if header, err = s.config.Verifier.VerifyProof(proof); err != nil || header.RunID == 0 {
 		return err
 	}
-	feed.proof, feed.supersededUntil = header, header.GetRun().Generation.GetLastSequence()
+	if feed.proof, feed.supersededUntil = header, header.GetRun().Generation.GetLastSequence(); header.Type == wire.TypeRunEnd {
+		feed.endProof = slices.Clone(proof)
+	}
 	return nil
 }
 
@@ -140,7 +143,7 @@ func (s *Stream) listRelayEnds() []*apiv1.EndedRun {
 	last := runlog.GetLastRun(s.run.read.Log)
 	for _, feed := range s.feeds {
 		if proof := feed.proof; proof.Type == wire.TypeRunEnd && uint64(proof.RunID) == last.GetId() && last.End == nil {
-			return []*apiv1.EndedRun{{Id: last.Id, End: runlog.NewEnd(proof)}}
+			return []*apiv1.EndedRun{{Id: last.Id, End: runlog.NewEnd(feed.endProof)}}
 		}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestProvisionalRunIsConfirmedDespiteAnEarlierRestore(t *testing.T) {
@@ -22,6 +21,7 @@ func TestProvisionalRunIsConfirmedDespiteAnEarlierRestore(t *testing.T) {
 		p.isCutOffFromLedger = false
 		return p.flushMessages()
 	}
-	require.NoError(t, startAfterRestore(time.Minute))
-	expectedfailure.Require(t, "provisional-start-blames-earlier-restore", startAfterRestore(12*time.Second), "the ledger was restored from a backup")
+	for _, delay := range []time.Duration{0, time.Second, 12 * time.Second, time.Minute} {
+		require.NoError(t, startAfterRestore(delay), "delay of %v", delay)
+	}
 }

@@ -77,7 +77,7 @@ func (s *Stream) advanceStart(now time.Time) {
 	switch {
 	case !s.hasRelayAnswers(now):
 	case r.hasLedgerFailed && !s.config.IsTimeCorroborated():
-	case r.hasLedgerFailed && latest.Type != wire.TypeRunEnd && !latest.HasReplacedKey && s.followsOwnStart(now, s.config.GetNetworkTime(), latest.GetRun().Generation.GetEndTime()):
+	case r.hasLedgerFailed && latest.Type != wire.TypeRunEnd && !latest.HasReplacedKey && s.followsOwnStart(now, latest.GetRun().Generation.GetEndTime().Add(-runlog.MaxLead)):
 		s.stopAsSuperseded("it started while this publisher reached no relay")
 	case r.hasLedgerFailed:
 		r.provisional = s.selectProvisionalGeneration(latest.GetRun().Generation)
@@ -97,15 +97,20 @@ func (s *Stream) awaitsReplacedKey(now time.Time) bool {
 		now.Sub(s.run.answeredAt) < wire.DrainDelay
 }
 
-// followsOwnStart reports whether startTime is in the past, and clearly after the application asked for this stream.
-func (s *Stream) followsOwnStart(now, networkTime, startTime time.Time) bool {
-	age := networkTime.Sub(startTime)
-	return age >= 0 && now.Sub(cmp.Or(s.config.RequestedAt, s.run.openedAt))-age >= startMargin
+// getStartTime returns the network time at which the application asked for this stream.
+func (s *Stream) getStartTime(now time.Time) time.Time {
+	return s.config.GetNetworkTime().Add(-now.Sub(cmp.Or(s.config.RequestedAt, s.run.openedAt)))
 }
 
+// followsOwnStart reports whether startTime is in the past, and clearly after this run's.
+func (s *Stream) followsOwnStart(now, startTime time.Time) bool {
+	return !startTime.After(s.config.GetNetworkTime()) && startTime.Sub(s.getStartTime(now)) >= startMargin
+}
+
+// selectProvisionalGeneration exceeds every generation that the ledger can have given out so far.
 func (s *Stream) selectProvisionalGeneration(after wire.Generation) wire.Generation {
-	r := &s.run
-	return max(wire.GetMinGeneration(s.config.GetNetworkTime()), s.config.Verifier.GetFirstGeneration(), max(after, r.proposed, wire.Generation(r.read.Log.GetGeneration()))+1)
+	r, ledgerLimit := &s.run, runlog.GetMaxGeneration(protocol.NewTimestamp(s.config.GetNetworkTime()))
+	return max(s.config.Verifier.GetFirstGeneration(), max(ledgerLimit, after, r.proposed, wire.Generation(r.read.Log.GetGeneration()))+1)
 }
 
 // checkRunLength precedes each message. It asks for another generation when half of this one is used, so that the other half
@@ -181,6 +186,9 @@ func (s *Stream) mayFollowOtherRun() bool {
 func (s *Stream) requestEnd() {
 	r := &s.run
 	r.end = &apiv1.RunEnd{TimeMs: s.config.GetNetworkTime().UnixMilli(), MessagesPerKiloepoch: uint64(1000 * s.GetRate())}
+	if s.phase == phaseEnding {
+		r.end.HeadProof = wire.NewHeadProof(s.statement)
+	}
 	if s.signer != nil {
 		next := s.signer.GetNextHeader()
 		r.end.LastSequence, r.end.UncertainBefore = uint64(next.Previous), uint64(next.UncertainBefore)

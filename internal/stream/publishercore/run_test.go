@@ -9,7 +9,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Package streamsim checks the runs under faults. These tests pin the documented timing.
@@ -177,7 +176,7 @@ func TestRestartDuringAnOutageDoesNotYieldToItsCrashedPredecessor(t *testing.T) 
 
 func TestProvisionalStartDoesNotYieldToAnEndedRunThatNumberedAhead(t *testing.T) {
 	w := newWorld(t)
-	w.log.Generation = uint64(wire.GetMinGeneration(w.now.Add(20 * time.Second)))
+	w.log.Generation = uint64(runlog.GetMaxGeneration(protocol.NewTimestamp(w.now))) - 1
 	ended := w.addPublisher(nil, 0, 1, 2)
 	ended.publishConfirmed("a")
 	ended.End(w.now, errClosed)
@@ -187,7 +186,27 @@ func TestProvisionalStartDoesNotYieldToAnEndedRunThatNumberedAhead(t *testing.T)
 	next.publishAll("b")
 	next.connectRelays(0)
 	w.advanceTime(time.Second)
-	expectedfailure.Require(t, "provisional-start-yields-to-earlier-run", next.tryPublish("c"), "superseded")
+	require.NoError(t, next.tryPublish("c"))
+	next.connectRelays(1, 2, 4)
+	next.isCutOffFromLedger = false
+	require.NoError(t, next.flushMessages())
+}
+
+func TestProvisionalRunYieldsOnlyToARegisteredOne(t *testing.T) {
+	w := newWorld(t)
+	var publishers [2]*testPublisher
+	for index := range publishers {
+		publishers[index] = w.addPublisher(nil, 0, 1, 2, 3, 4)
+		publishers[index].isCutOffFromLedger = true
+		publishers[index].publishAll("a")
+		w.advanceTime(2 * startMargin)
+	}
+	require.NoError(t, publishers[0].tryPublish("b"))
+	w.advanceTime(time.Second)
+	require.False(t, publishers[0].IsSuperseded())
+	publishers[1].isCutOffFromLedger = false
+	publishers[1].publishConfirmed("c")
+	w.waitUntil(publishers[0].IsSuperseded)
 }
 
 func TestRestoreThatLosesATakeoverLeavesOnePublisher(t *testing.T) {
@@ -205,9 +224,13 @@ func TestRestoreThatLosesATakeoverLeavesOnePublisher(t *testing.T) {
 	old.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: now + 1000, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
 	require.True(t, runlog.StartRun(&w.log, old.GetRunUpdate().GetStart(), now+1000, maxOfflineMs))
 	old.connectRelays(0)
-	w.waitUntil(old.IsSuperseded)
+	w.advanceTime(time.Second)
 	standby.HandleRunLog(w.now, LedgerRead{SentAt: w.now, Time: now + 1000, Log: w.log.CloneVT(), MaxOffline: runlog.DefaultMaxOffline, IsPublisher: true})
-	expectedfailure.Require(t, "restore-during-takeover-stops-both", standby.tryPublish("b"), "superseded")
+	require.Equal(t, []bool{false, true}, []bool{old.IsSuperseded(), standby.IsSuperseded()})
+	old.connectRelays(1, 2, 3, 4)
+	old.isCutOffFromLedger = false
+	w.advanceTime(time.Second)
+	old.publishConfirmed("b")
 }
 
 func TestEndIsUncertainWhileARegistrationAboveARestoreIsUnanswered(t *testing.T) {

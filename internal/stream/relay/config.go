@@ -1,5 +1,5 @@
-// Package relay forwards publisher-signed batches to ticket holders. It knows nothing of the ledger: its caller
-// supplies the routes. docs/protocol.md describes the exchanges and the limits.
+// Package relay forwards publisher-signed batches to ticket holders. Its caller supplies the routes
+// and run logs of the ledger. docs/protocol.md describes the exchanges and the limits.
 //
 // Each connection belongs to one shard, which is an event loop, and its state is used only on that loop. Shards share
 // the streams. The lock order is shard, Server.mutex, stream.mutex; an effect on another shard's connection is posted.
@@ -7,6 +7,7 @@ package relay
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,6 +35,9 @@ type Config struct {
 	// OnLossReport receives each verified loss report, from one goroutine. Reports that arrive while it is
 	// blocked are queued up to a limit and then discarded.
 	OnLossReport func(LossReport)
+
+	// GetRunLogs, unless nil, queries the ledger.
+	GetRunLogs func(context.Context, *apiv1.GetRunLogsRequest) (*apiv1.GetRunLogsResponse, error)
 
 	Dial transport.DialFunc
 	// Now returns network time.

@@ -149,18 +149,23 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	defer s.mutex.Unlock()
 	defer s.requestAllChecks()
 	s.declaredCapacity = int(protocol.GetRelayCapacity(declaredCapacity))
+	var added []*stream
 	for id, st := range s.streams {
 		if r := assigned[id]; r != nil && !st.canContinue(r) {
 			s.removeStreamLocked(st, now)
-		} else {
-			st.setRoute(r, now)
+			continue
+		} else if r != nil && !st.unassignedAt.IsZero() {
+			added = append(added, st)
 		}
+		st.setRoute(assigned[id], now)
 	}
 	for id, r := range assigned {
 		if s.streams[id] == nil {
 			s.streams[id] = newStream(s, r)
+			added = append(added, s.streams[id])
 		}
 	}
+	s.requestRecordedEnds(added)
 }
 
 // canContinue reports whether the stream's log belongs to the stream that updated describes, and verifies under its keys.

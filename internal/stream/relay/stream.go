@@ -64,6 +64,8 @@ type stream struct {
 	isClosed     bool
 	// isRemoved is set when the stream leaves Server.streams.
 	isRemoved atomic.Bool
+	// awaitsRecordedEnd is true during the first query of the ledger.
+	awaitsRecordedEnd atomic.Bool
 }
 
 func newStream(server *Server, assigned *route) *stream {

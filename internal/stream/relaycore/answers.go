@@ -60,7 +60,11 @@ func (l *Log) NewSubscribeAck(mode *apiv1.SetMode, awaitsFill func(cursor protoc
 	default:
 		return nil, fmt.Errorf("%w: unknown start %d", wire.ErrMalformedFrame, mode.GetStart())
 	}
-	return &apiv1.SubscribeAck{Head: uint64(l.head), HeadProof: l.ProveHead(), AfterSequence: uint64(cursor), HeadRestored: l.frameCount > 0 && !l.isHeadCurrent}, nil
+	ack := &apiv1.SubscribeAck{Head: uint64(l.head), HeadProof: l.ProveHead(), AfterSequence: uint64(cursor), HeadRestored: l.frameCount > 0 && !l.isHeadCurrent}
+	if end, _ := l.RecordedEnd.DecodeHeader(); end.IsAfter(l.latest) { // An invalid proof has the zero Header.
+		ack.RecordedEnd = l.RecordedEnd
+	}
+	return ack, nil
 }
 
 func (l *Log) findStart(after protocol.Sequence, awaitsFill func(cursor protocol.Sequence) bool) protocol.Sequence {

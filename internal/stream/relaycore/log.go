@@ -25,6 +25,8 @@ type Log struct {
 	resent Gap
 	// gapsChangedAt is when a gap last opened or shrank.
 	gapsChangedAt protocol.Timestamp
+	// RecordedEnd is the ledger's proof of the stream's last end, or nil. Subscribers get it while the log has no later frame.
+	RecordedEnd wire.HeadProof
 }
 
 // Outcome is what Append does with a frame.

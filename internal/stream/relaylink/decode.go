@@ -73,6 +73,9 @@ func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
 		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
 		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), HasInvalidProof: err != nil, IsUnauthenticated: !l.connection.IsAuthenticated(),
 	}
+	if end, _ := l.config.Verifier.VerifyProof(ack.GetRecordedEnd()); end.RunID != 0 { // The relay has not verified it.
+		event.RecordedEnd = &end
+	}
 	l.config.HandleEvent(event)
 	if err != nil {
 		l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})

@@ -34,7 +34,7 @@ const (
 	// LinkTick is due at Link.GetWakeTime.
 	LinkTick LinkEventKind = iota
 	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, HasInvalidProof,
-	// IsUnauthenticated.
+	// IsUnauthenticated, RecordedEnd.
 	LinkAck
 	// LinkFrame is a Batch, Heartbeat or RunEnd of the live feed: Header and, for a Batch, Frame.
 	LinkFrame
@@ -72,6 +72,8 @@ type LinkEvent struct {
 	IsUnassigned bool
 	// Header has a verified signature.
 	Header wire.Header
+	// RecordedEnd, unless nil, is the verified SubscribeAck.recorded_end. A Link ignores it.
+	RecordedEnd *wire.Header
 	// After, Until and Head are the relay's unsigned claims.
 	After, Until, Head protocol.Sequence
 	// Frame and Err are opaque to a Link, and may be nil. A Subscription returns them to its driver.

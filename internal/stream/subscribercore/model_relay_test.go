@@ -40,8 +40,10 @@ type modelRelay struct {
 	closure *LinkEvent
 	// isEmpty means that the relay has had no frame since its restart.
 	isEmpty bool
-	// restored, when set, is the outdated RunEnd that an empty relay has read from its disk.
+	// restored, when set, is the outdated RunEnd of a relay that has returned to the stream, and had no frame since.
 	restored wire.Header
+	// recordedEnd is what an empty relay has read from the ledger.
+	recordedEnd *wire.Header
 	// hasUnknownKey means that an empty relay shows a head proof that the subscription cannot verify.
 	hasUnknownKey bool
 	// awaitsFill means that the relay acknowledges a start before its history, because it asks its peers for that range.
@@ -194,7 +196,7 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	m := r.model
 	if r.isEmpty {
 		connection.isLive = mode.Start != StartRepairOnly
-		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead(), IsRestored: r.restored.RunID != 0, HasInvalidProof: r.hasUnknownKey}, 0)
+		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead(), IsRestored: r.restored.RunID != 0, HasInvalidProof: r.hasUnknownKey, RecordedEnd: r.recordedEnd}, 0)
 		if r.hasUnknownKey {
 			r.sendEvent(connection, LinkEvent{Kind: LinkInvalid}, 0)
 		}

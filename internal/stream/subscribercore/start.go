@@ -55,6 +55,16 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	}
 }
 
+// considerRecordedEnd takes a relay's proof of messages that its feed will not have. Any other proof is at least as good a start.
+func (s *Subscription) considerRecordedEnd(end wire.Header) {
+	if end.GetRun().Generation > wire.GetMaxGeneration(s.now.Add(s.route.ClockOffset)) {
+		return
+	}
+	if s.order.knownHead = max(s.order.knownHead, end.GetHead()); end.IsAfter(s.start.best.Header) {
+		s.start.best = LinkEvent{Header: end, IsRestored: true}
+	}
+}
+
 // considerResumption skips what a relay has skipped for Mode.SinceMicros only if its first batch proves that to be earlier.
 func (s *Subscription) considerResumption(event LinkEvent) {
 	mode, header := s.config.Mode, event.Header

@@ -104,6 +104,14 @@ func (m *model) requireGapFromHeadAfterCrash() {
 	require.Equal(m.t, []Action{{Kind: ActionGap, After: head, Until: m.latest.FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
 }
 
+func (m *model) emptyRelaysAfterRun() {
+	m.publishBatches(3, time.Second)
+	m.stopPublisher(false)
+	for _, relay := range m.relays {
+		relay.isEmpty, relay.retainedAfter, relay.recordedEnd = true, m.getHead(), new(m.latest)
+	}
+}
+
 func TestStartScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"first_run_is_hidden": func(_ *testing.T, m *model) {
@@ -114,6 +122,28 @@ func TestStartScenarios(t *testing.T) {
 			m.publishBatches(2, time.Second)
 			m.requireDelivery()
 			m.requireOneGapAround(hidden)
+		},
+		"start_at_the_recorded_end_is_no_gap": func(t *testing.T, m *model) {
+			m.emptyRelaysAfterRun()
+			m.subscribe(Config{})
+			m.advance(secondAckTimeout)
+			m.startPublisher(false)
+			m.publishBatches(1, time.Minute)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 1)
+			require.Zero(t, m.getLostCount())
+		},
+		"latest_before_the_recorded_end_is_a_gap": func(t *testing.T, m *model) {
+			m.emptyRelaysAfterRun()
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(deadline)
+			require.Equal(t, []Action{{Kind: ActionGap, After: m.getHead() - 1, Until: m.getHead()}}, m.listActions(ActionGap))
+		},
+		"resume_before_the_recorded_end_is_a_gap": func(t *testing.T, m *model) {
+			m.emptyRelaysAfterRun()
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead() - 2}})
+			m.advance(deadline)
+			require.Equal(t, []Action{{Kind: ActionGap, After: m.getHead() - 2, Until: m.getHead()}}, m.listActions(ActionGap))
 		},
 		"start_beside_empty_relays": func(t *testing.T, m *model) {
 			m.publishBatches(2, time.Second)

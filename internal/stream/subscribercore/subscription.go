@@ -167,6 +167,9 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 	if observation.Fault != FaultNone {
 		s.emitAction(Action{Kind: ActionFault, Relay: relay.id, Fault: observation.Fault})
 	}
+	if event.RecordedEnd != nil {
+		s.considerRecordedEnd(*event.RecordedEnd)
+	}
 	if !s.start.isFixed {
 		s.considerStart(relay, event)
 	}

@@ -27,6 +27,7 @@ function parseLine(line: string) {
 /** Restores the fields with a zero value, which a vector omits. */
 function decodeEvent({ kind = 0, relay, link = {}, route = {} }: ReturnType<typeof parseLine>): Event {
   const header = { ...emptyHeader, ...link.header };
+  link.recordedEnd &&= { ...emptyHeader, ...link.recordedEnd };
   route.lastRun &&= { runId: 0n, hasEnd: false, lastSequence: 0n, uncertainBefore: 0n, ...route.lastRun };
   return {
     kind,

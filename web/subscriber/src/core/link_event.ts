@@ -41,6 +41,8 @@ export interface AckEvent {
   isStalled: boolean;
   /** SubscribeAck.head_restored: the relay may have missed runs after header. */
   isRestored?: boolean;
+  /** The verified SubscribeAck.recorded_end. A Link ignores it. */
+  recordedEnd?: Header;
   /** header is empty because the head proof failed verification. */
   hasInvalidProof?: boolean;
   /** Others than the relay can alter the connection's frames. */

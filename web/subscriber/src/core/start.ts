@@ -1,7 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval, type Time } from "../time.js";
 import { emptyHeader, getHead, type Header, isAfter, provesEarlierThan } from "../wire/header.js";
-import { getFirstSequence, getGeneration, getHigher, type Sequence } from "../wire/sequence.js";
+import { getFirstSequence, getGeneration, getHigher, getMaxGeneration, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
@@ -56,6 +56,13 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
     core.start.firstAckAt = core.now;
     core.start.hedgeAt = core.now + link.responseTimeout; // The further handshakes may take as long as this one.
   }
+}
+
+/** Takes a relay's proof of messages that its feed will not have. Any other proof is at least as good a start. */
+export function considerRecordedEnd(core: Core, end: Header): void {
+  if (getGeneration(end.firstSequence) > getMaxGeneration(core.now + core.timing.clockOffset)) return;
+  core.order.knownHead = getHigher(core.order.knownHead, getHead(end));
+  if (isAfter(end, core.start.best.header)) core.start.best = { header: end, after: 0n, isRestored: true };
 }
 
 /** Skips what a relay has skipped for sinceMicros only if its first batch proves that to be earlier. */

@@ -18,7 +18,7 @@ import { updateRedundancy } from "./redundancy.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { closeExcessBackups } from "./search.js";
-import { considerStart, maintainStart } from "./start.js";
+import { considerRecordedEnd, considerStart, maintainStart } from "./start.js";
 import { Core } from "./state.js";
 
 /** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
@@ -95,6 +95,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isFromRelay(event)) core.heardAt = relay.heardAt = core.now;
   if (shouldPing) core.emitAction({ kind: ActionKind.Ping, relay: relay.id });
   if (fault !== Fault.None) core.emitAction({ kind: ActionKind.Fault, relay: relay.id, fault });
+  if (event.kind === LinkEventKind.Ack && event.recordedEnd) considerRecordedEnd(core, event.recordedEnd);
   if (!core.start.isFixed) considerStart(core, relay, event);
   const isPrimary = relay === core.primary;
   if (isPrimary) recordPrimaryFault(core, event, fault);

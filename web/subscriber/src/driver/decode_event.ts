@@ -42,10 +42,11 @@ export async function decodeEvents(frame: Frame, verifier: Verifier, isUnauthent
 
 /** An invalid head proof counts as an absent one, followed by an invalid frame. */
 async function decodeAck(frame: Frame, verifier: Verifier, isUnauthenticated: boolean): Promise<LinkEvent[]> {
-  const { headProof, afterSequence, headRestored, stalled } = decodeControl(frame, SubscribeAckSchema);
+  const { headProof, afterSequence, headRestored, stalled, recordedEnd } = decodeControl(frame, SubscribeAckSchema);
   const ack = { kind: LinkEventKind.Ack, header: emptyHeader, after: afterSequence, isStalled: stalled, isRestored: headRestored, isUnauthenticated } as const;
   try {
-    return [{ ...ack, header: await verifier.verifyProof(headProof) }];
+    const end = await verifier.verifyProof(recordedEnd).catch(() => emptyHeader); // The relay has not verified it.
+    return [{ ...ack, header: await verifier.verifyProof(headProof), recordedEnd: end }];
   } catch (cause) {
     return [{ ...ack, hasInvalidProof: true }, createInvalidEvent(cause)];
   }

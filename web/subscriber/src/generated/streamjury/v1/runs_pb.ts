@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/runs.proto.
  */
 export const file_streamjury_v1_runs: GenFile = /*@__PURE__*/
-  fileDesc("ChhzdHJlYW1qdXJ5L3YxL3J1bnMucHJvdG8SDXN0cmVhbWp1cnkudjEisAEKA1J1bhIKCgJpZBgBIAEoBhISCgpnZW5lcmF0aW9uGAIgASgEEg8KB2xvY2tfaWQYAyABKAYSFQoNc3RhcnRlZF9hdF9tcxgEIAEoAxIWCg5tYXhfb2ZmbGluZV9tcxgFIAEoAxIUCgxsZWFzZV9lbmRfbXMYBiABKAMSDwoHc3RvcHBlZBgHIAEoCBIiCgNlbmQYCCABKAsyFS5zdHJlYW1qdXJ5LnYxLlJ1bkVuZCJqCgZSdW5FbmQSFQoNbGFzdF9zZXF1ZW5jZRgBIAEoBBIYChB1bmNlcnRhaW5fYmVmb3JlGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSHgoWbWVzc2FnZXNfcGVyX2tpbG9lcG9jaBgEIAEoBCI3Cg9Gb3JtZXJQdWJsaXNoZXISCwoDa2V5GAEgASgMEhcKD2xhc3RfZ2VuZXJhdGlvbhgCIAEoBEIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("ChhzdHJlYW1qdXJ5L3YxL3J1bnMucHJvdG8SDXN0cmVhbWp1cnkudjEisAEKA1J1bhIKCgJpZBgBIAEoBhISCgpnZW5lcmF0aW9uGAIgASgEEg8KB2xvY2tfaWQYAyABKAYSFQoNc3RhcnRlZF9hdF9tcxgEIAEoAxIWCg5tYXhfb2ZmbGluZV9tcxgFIAEoAxIUCgxsZWFzZV9lbmRfbXMYBiABKAMSDwoHc3RvcHBlZBgHIAEoCBIiCgNlbmQYCCABKAsyFS5zdHJlYW1qdXJ5LnYxLlJ1bkVuZCJ+CgZSdW5FbmQSFQoNbGFzdF9zZXF1ZW5jZRgBIAEoBBIYChB1bmNlcnRhaW5fYmVmb3JlGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSHgoWbWVzc2FnZXNfcGVyX2tpbG9lcG9jaBgEIAEoBBISCgpoZWFkX3Byb29mGAUgASgMIjcKD0Zvcm1lclB1Ymxpc2hlchILCgNrZXkYASABKAwSFwoPbGFzdF9nZW5lcmF0aW9uGAIgASgEQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
 
 /**
  * Run is one publisher's session on one stream.
@@ -40,6 +40,8 @@ export type Run = Message<"streamjury.v1.Run"> & {
   lockId: bigint;
 
   /**
+   * When the application asked for the stream, by the publisher's network time.
+   *
    * @generated from field: int64 started_at_ms = 4;
    */
   startedAtMs: bigint;
@@ -109,6 +111,13 @@ export type RunEnd = Message<"streamjury.v1.RunEnd"> & {
    * @generated from field: uint64 messages_per_kiloepoch = 4;
    */
   messagesPerKiloepoch: bigint;
+
+  /**
+   * Empty, or the head proof of the run's RunEnd frame, which empty relays show to subscribers. A log keeps only its latest.
+   *
+   * @generated from field: bytes head_proof = 5;
+   */
+  headProof: Uint8Array;
 };
 
 /**

@@ -1,14 +1,0 @@
-# A restore that loses a takeover can stop both publishers
-
-Status: open
-
-Known issue (Stalls and wrong reports): If the ledger is restored to before a takeover that the old publisher has yet to learn of, both publishers can exit as superseded. Start one again.
-
-**Found by** the stream simulation, in 2 of about 110,000 histories of the profile `any-liars` (seeds 355797 and 392882).
-
-**Cause.** The old publisher submits its start above the restore, and stops at a relay's frame of the standby before the answer. The standby then reads that later run, and stops too.
-Both exit with an error, and no confirmed message is lost without a report.
-
-**Not built.** A publisher whose start above a restore is unanswered could ignore the relays until the ledger has answered, as a provisional one does.
-
-**Test.** `TestRestoreThatLosesATakeoverLeavesOnePublisher` in internal/stream/publishercore is an expected failure.
