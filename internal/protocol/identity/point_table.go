@@ -5,13 +5,15 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	"github.com/cloudflare/circl/math/fp25519"
 )
 
 // scalarBits exceeds the length of a reduced scalar by the carry of its last signed digit.
 const scalarBits = 254
 
-// affinePoint is (y+x, y-x, 2dxy), the form that is cheapest to add.
-type affinePoint struct{ sum, difference, product field.Element }
+// affinePoint is (y+x, y-x, 2dxy), the form that is cheapest to add. CIRCL's field elements are smaller and faster than
+// those of edwards25519, which has the points and scalars.
+type affinePoint struct{ sum, difference, product fp25519.Elt }
 
 // pointTable multiplies a fixed point P without doublings. The time depends on the scalar, which must be public.
 type pointTable struct {
@@ -47,9 +49,10 @@ func newPointTable(point *edwards25519.Point, windowBits int) *pointTable {
 		x, y, z, _ := multiples[index].ExtendedCoordinates()
 		inverseZ, entry := prefixes[index].Multiply(&prefixes[index], &product), &table.points[index]
 		product.Multiply(&product, z)
-		entry.sum.Add(y.Multiply(y, inverseZ), x.Multiply(x, inverseZ))
-		entry.difference.Subtract(y, x)
-		entry.product.Multiply(entry.product.Multiply(x, y), doubledD)
+		x.Multiply(x, inverseZ)
+		y.Multiply(y, inverseZ)
+		entry.sum, entry.difference = fp25519.Elt(z.Add(y, x).Bytes()), fp25519.Elt(z.Subtract(y, x).Bytes())
+		entry.product = fp25519.Elt(z.Multiply(z.Multiply(x, y), doubledD).Bytes())
 	}
 	return table
 }
@@ -77,29 +80,30 @@ func (t *pointTable) appendTerms(terms []term, scalar *edwards25519.Scalar) []te
 
 // encodeSum returns the canonical encoding of the sum of terms. The formula is madd-2008-hwcd-3, which is complete on this curve.
 func encodeSum(terms []term) (encoded [32]byte) {
-	var x, y, z, t, a, b, c, d, e, f, g, h field.Element
-	y.One()
-	z.One()
+	var x, t, a, b, c, d fp25519.Elt
+	y, z := fp25519.Elt{1}, fp25519.Elt{1}
 	for index := range terms {
-		sum, difference, minus, plus := &terms[index].sum, &terms[index].difference, &f, &g
+		sum, difference, f, g := &terms[index].sum, &terms[index].difference, &c, &d
 		if terms[index].isNegative {
-			sum, difference, minus, plus = difference, sum, plus, minus
+			sum, difference, f, g = difference, sum, g, f
 		}
-		a.Multiply(a.Subtract(&y, &x), difference)
-		b.Multiply(b.Add(&y, &x), sum)
-		c.Multiply(&t, &terms[index].product)
-		d.Add(&z, &z)
-		e.Subtract(&b, &a)
-		minus.Subtract(&d, &c)
-		plus.Add(&d, &c)
-		h.Add(&b, &a)
-		x.Multiply(&e, &f)
-		y.Multiply(&g, &h)
-		z.Multiply(&f, &g)
-		t.Multiply(&e, &h)
+		fp25519.AddSub(&y, &x)
+		fp25519.Mul(&a, &x, difference)
+		fp25519.Mul(&b, &y, sum)
+		fp25519.Mul(&c, &t, &terms[index].product)
+		fp25519.Add(&d, &z, &z)
+		fp25519.AddSub(&b, &a) // They are now H and E.
+		fp25519.AddSub(&d, &c)
+		fp25519.Mul(&x, &a, f)
+		fp25519.Mul(&y, g, &b)
+		fp25519.Mul(&z, f, g)
+		fp25519.Mul(&t, &a, &b)
 	}
-	z.Invert(&z)
-	encoded = [32]byte(y.Multiply(&y, &z).Bytes())
-	encoded[31] |= byte(x.Multiply(&x, &z).IsNegative() << 7)
-	return encoded
+	fp25519.Inv(&z, &z)
+	fp25519.Mul(&x, &x, &z)
+	fp25519.Mul(&y, &y, &z)
+	fp25519.Modp(&x)
+	fp25519.Modp(&y)
+	y[31] |= x[0] << 7
+	return y
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The base point's table has 480 KiB, and a key's 161 KiB (journal/signature-tables.md).
+	// The base point's table has 384 KiB, and a key's 129 KiB (journal/signature-tables.md).
 	baseWindowBits, keyWindowBits = 8, 6
 	maxTermCount                  = scalarBits/baseWindowBits + scalarBits/keyWindowBits + 2
 	// tableThreshold valid signatures earn a key its table. They take ten times as long as building it, which bounds what
@@ -95,5 +95,5 @@ func (k *tabledKey) isExactSignature(key PublicKey, domain Domain, network proto
 	return encodeSum(table.appendTerms(getBaseTable().appendTerms(terms[:0], &response), &challenge)) == [32]byte(signature)
 }
 
-// termBuffers keeps 9 KiB off the stack of each goroutine that reads a connection.
+// termBuffers keeps 7 KiB off the stack of each goroutine that reads a connection.
 var termBuffers = sync.Pool{New: func() any { return new([maxTermCount]term) }}
