@@ -84,7 +84,7 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 			})
 			health.SetReadinessCheck(node.CheckReadiness)
 			health.SetReady(true)
-			go idle.LimitThreads(ctx)
+			go idle.LimitThreads(ctx, node.Server.GetQueueDelay)
 		}
 		go heapgoal.Adjust(ctx, int64(config.Limits.TotalHistoryBytes))
 		return relaynode.Run(ctx, config)

@@ -10,7 +10,8 @@ import (
 )
 
 func TestProcessIsBusyFromOneReadingAboveItsShare(t *testing.T) {
-	meter := loadMeter{busyDuration: busyDuration}
+	var queueDelay time.Duration
+	meter := loadMeter{busyDuration: busyDuration, getQueueDelay: func() time.Duration { return queueDelay }}
 	now, cpuTime := time.Unix(1, 0), time.Duration(0)
 	advance := func(elapsed, used time.Duration) bool {
 		now, cpuTime = now.Add(elapsed), cpuTime+used
@@ -21,6 +22,8 @@ func TestProcessIsBusyFromOneReadingAboveItsShare(t *testing.T) {
 	require.True(t, advance(40*time.Millisecond, 10*time.Millisecond))
 	require.True(t, advance(busyDuration-time.Millisecond, 0))
 	require.False(t, advance(time.Millisecond, 0))
+	queueDelay = time.Millisecond
+	require.True(t, advance(time.Second, 0))
 }
 
 func TestThreadsFollowTheLoadAndAreRestored(t *testing.T) {
@@ -32,7 +35,7 @@ func TestThreadsFollowTheLoadAndAreRestored(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		limitThreads(ctx, 100*time.Millisecond)
+		limitThreads(ctx, &loadMeter{busyDuration: 100 * time.Millisecond, getQueueDelay: func() time.Duration { return 0 }})
 	}()
 	waitForThreadCount := func(expected int, pause time.Duration) {
 		for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) != expected; time.Sleep(pause) {

@@ -16,17 +16,22 @@ const (
 
 // LimitThreads lowers GOMAXPROCS to 1 while the process is not busy, until ctx ends. Only the owner of the process may call it,
 // after everything that sizes itself by GOMAXPROCS has started. It has an effect only on Linux.
-func LimitThreads(ctx context.Context) { limitThreads(ctx, busyDuration) }
+//
+// On a saturated host even a busy process gets little CPU time, so it also counts as busy while getQueueDelay is 1 ms or more.
+func LimitThreads(ctx context.Context, getQueueDelay func() time.Duration) {
+	limitThreads(ctx, &loadMeter{busyDuration: busyDuration, getQueueDelay: getQueueDelay})
+}
 
 // loadMeter decides from readings of the process's CPU time whether it needs more than one thread.
 type loadMeter struct {
 	busyDuration      time.Duration
+	getQueueDelay     func() time.Duration
 	readAt, busyUntil time.Time
 	cpuTime           time.Duration
 }
 
 func (m *loadMeter) recordReading(now time.Time, cpuTime time.Duration) (isBusy bool) {
-	if m.readAt.IsZero() || (cpuTime-m.cpuTime).Seconds() >= busyShare*now.Sub(m.readAt).Seconds() {
+	if m.readAt.IsZero() || m.getQueueDelay() >= time.Millisecond || (cpuTime-m.cpuTime).Seconds() >= busyShare*now.Sub(m.readAt).Seconds() {
 		m.busyUntil = now.Add(m.busyDuration)
 	}
 	m.readAt, m.cpuTime = now, cpuTime

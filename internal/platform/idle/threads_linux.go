@@ -13,7 +13,7 @@ import (
 // readingInterval is user CPU time, so an idle process is not woken to measure itself, and a burst is seen within two intervals.
 const readingInterval = 10 * time.Millisecond
 
-func limitThreads(ctx context.Context, busyDuration time.Duration) {
+func limitThreads(ctx context.Context, meter *loadMeter) {
 	threadCount, signals := runtime.GOMAXPROCS(0), make(chan os.Signal, 1)
 	if threadCount == 1 {
 		return
@@ -26,7 +26,7 @@ func limitThreads(ctx context.Context, busyDuration time.Duration) {
 		_, _ = unix.Setitimer(unix.ItimerVirtual, unix.Itimerval{})
 		runtime.GOMAXPROCS(threadCount)
 	}()
-	for meter := (loadMeter{busyDuration: busyDuration}); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return

@@ -37,7 +37,7 @@ func runRelay(ctx context.Context, env *environment) error {
 				}
 			})
 			tasks.Go(func() { runDropper(ctx, env, node, behavior) })
-			tasks.Go(func() { idle.LimitThreads(ctx) })
+			tasks.Go(func() { idle.LimitThreads(ctx, node.Server.GetQueueDelay) })
 			env.signalReady()
 		},
 	}

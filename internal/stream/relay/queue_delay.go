@@ -57,8 +57,8 @@ func (m *delayMeter) recordSampleLocked() {
 	m.mean.Store(max(int64(min(sum/(delaySampleCount-1)-timerResolution, maintenanceInterval)), m.mean.Load()*(decayDivisor-1)/decayDivisor))
 }
 
-// getQueueDelay returns that of the slowest shard, which is 0 while the relay has spare processor time.
-func (s *Server) getQueueDelay() (delay time.Duration) {
+// GetQueueDelay returns that of the slowest shard, which is 0 while the relay has spare processor time.
+func (s *Server) GetQueueDelay() (delay time.Duration) {
 	for _, sh := range s.shards {
 		delay = max(delay, time.Duration(sh.delay.mean.Load()))
 	}
