@@ -50,7 +50,8 @@ stayed: the witness's timer usually fires first. The witness now states its own 
 Changes after the review:
 
 - The first design doubled the stay after each entry. A flood of 25 s could then have bought an hour without pay, so a link has no least stay.
-- Three quarters of the witnesses that answer decide, if half do. Of all that were drawn, colluders that refuse would have hidden 16% of the faults.
+- Three quarters of 12 would have missed 16% of the faults when colluders refuse. I then counted only the witnesses that answer, which was worse: 12 minimum stakes beside 4 large ones
+  were 9 of any 12 distinct witnesses, and could keep a relay away for good. Now 10 of 16 draws with replacement decide, both ways, and no answer counts as clean. That misses 2% when colluders refuse.
 - A clean test raises the trigger to the present level, which decays. Mobile subscribers keep a host above 1% all day.
 - The end carries `known_change_count`, so the ledger refuses it after the operator has repeated the start.
 

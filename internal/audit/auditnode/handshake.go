@@ -68,42 +68,38 @@ func (a *auditor) dialRelay(ctx context.Context, record *apiv1.Relay) error {
 	return nil
 }
 
-// DrawRelays returns up to count distinct members of epoch, at random by stake. It omits excluded and the long absent.
-func DrawRelays(ctx context.Context, ledger *client.Client, epoch protocol.Epoch, count int, excluded ...protocol.RelayID) (drawn []protocol.RelayID, err error) {
+// ListStakes returns the members of epoch with their stakes, without excluded and the long absent.
+func ListStakes(ctx context.Context, ledger *client.Client, epoch protocol.Epoch, excluded ...protocol.RelayID) (ids []protocol.RelayID, stakes []float64, err error) {
 	membership, err := ledger.GetMembership(ctx, epoch)
-	if err != nil || len(membership.GetRelayIds()) == 0 {
-		return nil, err
-	}
-	weights := make([]float64, len(membership.GetRelayIds()))
-	for index, relay := range membership.GetRelayIds() {
-		_, isLongAbsent := slices.BinarySearch(membership.GetLongAbsentRelayIds(), relay)
-		if !slices.Contains(excluded, protocol.RelayID(relay)) && !isLongAbsent {
-			weights[index] = float64(membership.GetStakes()[index])
+	for index, id := range membership.GetRelayIds() {
+		_, isLongAbsent := slices.BinarySearch(membership.GetLongAbsentRelayIds(), id)
+		if stake := membership.GetStakes()[index]; stake > 0 && !slices.Contains(excluded, protocol.RelayID(id)) && !isLongAbsent {
+			ids, stakes = append(ids, protocol.RelayID(id)), append(stakes, float64(stake))
 		}
 	}
-	members := sampleuv.NewWeighted(weights, nil)
-	for index, isDrawn := members.Take(); isDrawn && len(drawn) < count; index, isDrawn = members.Take() {
-		drawn = append(drawn, protocol.RelayID(membership.GetRelayIds()[index]))
-	}
-	return drawn, nil
+	return ids, stakes, err
 }
 
 func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) audit.SurveyEnded {
-	snapshot, ended, results := a.View.GetSnapshot(), audit.SurveyEnded{Accused: survey.Accused}, make(chan error)
+	snapshot, ended := a.View.GetSnapshot(), audit.SurveyEnded{Accused: survey.Accused}
 	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	// An unavailable membership leaves both counts at 0.
-	drawn, _ := DrawRelays(queryContext, a.Client, protocol.Epoch(snapshot.Status.GetEpoch()), survey.Count, survey.Accused, protocol.RelayID(snapshot.Relay.GetId()))
-	for _, relay := range drawn {
+	ids, stakes, err := ListStakes(queryContext, a.Client, protocol.Epoch(snapshot.Status.GetEpoch()), survey.Accused, protocol.RelayID(snapshot.Relay.GetId()))
+	if err != nil || len(ids) == 0 {
+		return ended
+	}
+	members, results, drawnCount := sampleuv.NewWeighted(stakes, nil), make(chan error), 0
+	for index, isDrawn := members.Take(); isDrawn && drawnCount < survey.Count; index, isDrawn = members.Take() {
+		drawnCount++
 		go func() {
-			record, err := a.fetchRelay(ctx, relay)
+			record, err := a.fetchRelay(ctx, ids[index])
 			if err == nil {
 				err = a.dialControl(ctx, record)
 			}
 			results <- err
 		}()
 	}
-	for range drawn {
+	for range drawnCount {
 		if err := <-results; err == nil {
 			ended.AttemptCount++
 		} else if errors.Is(err, errUnreachable) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"gonum.org/v1/gonum/stat/distuv"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
@@ -25,8 +27,8 @@ const (
 	// A path is lossy from maxLinkLoss, and a link has recovered at up to recoveredLinkLoss.
 	maxLinkLoss, recoveredLinkLoss = 0.06, 0.02
 
-	// witnessCount witnesses give colluders with 15% of the stake three quarters with a probability of 5e-6.
-	witnessCount = 12
+	// Colluders with 15% of the stake get lossyDrawCount of witnessDrawCount draws with a probability of 2e-5.
+	witnessDrawCount, lossyDrawCount = 16, 10
 
 	// triggerLoss is the rise of the host's retransmissions that starts a test. Subscribers can cause it, so it is no evidence.
 	triggerLoss = 0.01
@@ -35,14 +37,14 @@ const (
 )
 
 // measurePath returns the retransmissions for each ping in the worse direction, or false if the witness answered too few.
-func measurePath(ctx context.Context, dial transport.DialFunc, witness *apiv1.RelayEndpoint) (loss float64, isMeasured bool) {
+func measurePath(ctx context.Context, dial transport.DialFunc, endpoint *apiv1.RelayEndpoint) (loss float64, isMeasured bool) {
 	ctx, cancel := context.WithTimeout(ctx, pathTestTimeout)
 	defer cancel()
 	var socket net.Conn
 	connection, err := relayclient.Dial(ctx, func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		socket, err = transport.ResolveDial(dial)(ctx, network, address)
 		return socket, err
-	}, witness)
+	}, endpoint)
 	if err != nil {
 		return 0, false
 	}
@@ -64,38 +66,43 @@ func measurePath(ctx context.Context, dial transport.DialFunc, witness *apiv1.Re
 	return loss, pingCount >= minPingCount || loss >= maxLinkLoss
 }
 
-// pathLosses are the ascending results of the witnesses that answered, or nil if those are fewer than half.
-type pathLosses []float64
+// witness is a relay with the number of times that it was drawn.
+type witness struct {
+	endpoint  *apiv1.RelayEndpoint
+	drawCount int
+}
 
-func measurePaths(witnesses []*apiv1.RelayEndpoint, measure func(*apiv1.RelayEndpoint) (float64, bool)) (losses pathLosses) {
-	var mutex sync.Mutex
+// measureSharedLoss returns the loss that the paths of lossyDrawCount draws reach. The relay's link is the only part that they
+// share. A witness without a result counts as clean, so neither a partition nor a busy witness moves a relay, or keeps it away.
+func measureSharedLoss(witnesses []witness, measure func(*apiv1.RelayEndpoint) (float64, bool)) float64 {
+	results := make([][]float64, len(witnesses))
 	var tests sync.WaitGroup
-	for _, witness := range witnesses {
+	for index, drawn := range witnesses {
 		tests.Go(func() {
-			loss, isMeasured := measure(witness)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if isMeasured {
-				losses = append(losses, loss)
+			if loss, isMeasured := measure(drawn.endpoint); isMeasured {
+				results[index] = slices.Repeat([]float64{loss}, drawn.drawCount)
 			}
 		})
 	}
-	if tests.Wait(); 2*len(losses) < len(witnesses) {
-		return nil
-	}
-	slices.Sort(losses)
-	return losses
-}
-
-// getSharedLoss returns the loss that three quarters of the paths reach. The relay's link is the only part that they share.
-func (l pathLosses) getSharedLoss() float64 {
-	if len(l) < 2 {
+	tests.Wait()
+	losses := slices.Concat(results...)
+	if slices.Sort(losses); len(losses) < lossyDrawCount {
 		return 0
 	}
-	return l[len(l)/4]
+	return losses[len(losses)-lossyDrawCount]
 }
 
-func (l pathLosses) hasRecovered() bool { return len(l) > 0 && l[(len(l)-1)/2] <= recoveredLinkLoss }
+// drawWitnesses draws with replacement, so colluders gain nothing by splitting their stake. It returns each index's number of draws.
+func drawWitnesses(stakes []float64) map[int]int {
+	drawCounts := map[int]int{}
+	if len(stakes) > 0 {
+		members := distuv.NewCategorical(stakes, nil)
+		for range witnessDrawCount {
+			drawCounts[int(members.Rand())]++
+		}
+	}
+	return drawCounts
+}
 
 // segmentCounts are the totals of a host's TCP connections.
 type segmentCounts struct{ sent, retransmitted float64 }

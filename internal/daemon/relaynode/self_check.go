@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -22,7 +23,7 @@ import (
 const (
 	// maxLinkCheckInterval applies to epochs of 10 minutes or more.
 	maxLinkCheckInterval = 10 * time.Second
-	// maxSkipStayEpochs ends the doubling of the time in maintenance after skips.
+	// maxSkipStayEpochs ends the doubling of the time in maintenance after skips. As long a time without skips resets it.
 	maxSkipStayEpochs = 144
 )
 
@@ -44,7 +45,7 @@ type selfCheck struct {
 
 	// Only run uses the fields below.
 	trigger      linkTrigger
-	witnesses    []*apiv1.RelayEndpoint
+	witnesses    []witness
 	witnessEpoch uint64
 }
 
@@ -55,15 +56,15 @@ func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View) *
 	interval := min(maxLinkCheckInterval, config.getEpochLength()/60)
 	return &selfCheck{
 		config: config, ledger: ledger, view: ledgerView, interval: interval, excessiveSkips: make(chan struct{}, 1), readSegments: readHostSegments,
-		measurePath: func(ctx context.Context, witness *apiv1.RelayEndpoint) (float64, bool) {
-			return measurePath(ctx, config.Dial, witness)
+		measurePath: func(ctx context.Context, endpoint *apiv1.RelayEndpoint) (float64, bool) {
+			return measurePath(ctx, config.Dial, endpoint)
 		},
 		maintenance: &autoMaintenance{
 			config: config, ledger: ledger, view: ledgerView, maxDelay: interval / 2,
 			isEntered: addGauge("auto_maintenance", "1 while the relay is in a maintenance that its daemon started."),
 		},
 		selfLoss: addGauge("self_loss_ratio", "Share of the recent deliveries that the relay skipped or altered, by its samples of itself."),
-		linkLoss: addGauge("link_loss_ratio", "Retransmissions for each ping on three quarters of the paths to other relays; 0 while the host has few."),
+		linkLoss: addGauge("link_loss_ratio", "Retransmissions for each ping on the paths to most other relays; 0 while the host has few."),
 	}
 }
 
@@ -82,15 +83,20 @@ func (c *selfCheck) run(ctx context.Context) {
 		c.leaveAfterRecovery(ctx, 0, true)
 	}
 	// Nothing tests the process while it has no stream. An epoch later its allowance is whole again.
-	skipStayEpochs := time.Duration(1)
+	var skipStay time.Duration
+	var returnedAt time.Time
 	for ctx.Err() == nil {
 		if isLink := c.waitForFault(ctx); ctx.Err() != nil {
 			return
 		} else if isLink && c.maintenance.enter(ctx, "the relay's link loses packets") {
 			c.leaveAfterRecovery(ctx, 0, true)
 		} else if !isLink && c.maintenance.enter(ctx, "the relay skips messages") {
-			c.leaveAfterRecovery(ctx, skipStayEpochs*c.config.getEpochLength(), false)
-			skipStayEpochs = min(2*skipStayEpochs, maxSkipStayEpochs)
+			maxStay := maxSkipStayEpochs * c.config.getEpochLength()
+			if skipStay = min(2*skipStay, maxStay); time.Since(returnedAt) > maxStay {
+				skipStay = c.config.getEpochLength()
+			}
+			c.leaveAfterRecovery(ctx, skipStay, false)
+			returnedAt = time.Now()
 			c.selfLoss.Set(0)
 			select {
 			case <-c.excessiveSkips: // It preceded the maintenance.
@@ -134,7 +140,7 @@ func (c *selfCheck) waitForLinkFault(ctx context.Context) (err error) {
 		}
 		var loss float64
 		if c.trigger.addCounts(counts) && c.isPeerPathLossy(ctx) {
-			loss = c.measureLink(ctx).getSharedLoss()
+			loss, _ = c.measureLink(ctx)
 		}
 		if c.linkLoss.Set(loss); loss >= maxLinkLoss && ctx.Err() == nil {
 			return nil
@@ -166,34 +172,37 @@ func (c *selfCheck) isPeerPathLossy(ctx context.Context) bool {
 	return loss > recoveredLinkLoss
 }
 
-func (c *selfCheck) measureLink(ctx context.Context) pathLosses {
+// measureLink returns false while it has no witnesses.
+func (c *selfCheck) measureLink(ctx context.Context) (loss float64, isMeasured bool) {
 	// New witnesses for each test would let colluders repeat it until they are drawn.
 	if epoch := c.view.GetSnapshot().Status.GetEpoch(); epoch != c.witnessEpoch {
-		witnesses, err := c.drawWitnesses(ctx, protocol.Epoch(epoch))
+		witnesses, err := c.fetchWitnesses(ctx, protocol.Epoch(epoch))
 		if err != nil {
 			c.config.Logger.Debug("cannot draw the witnesses of a link test", "error", err)
 		} else {
 			c.witnesses, c.witnessEpoch = witnesses, epoch
 		}
 	}
-	return measurePaths(c.witnesses, func(witness *apiv1.RelayEndpoint) (float64, bool) { return c.measurePath(ctx, witness) })
+	loss = measureSharedLoss(c.witnesses, func(endpoint *apiv1.RelayEndpoint) (float64, bool) { return c.measurePath(ctx, endpoint) })
+	return loss, c.witnessEpoch != 0 && ctx.Err() == nil
 }
 
-func (c *selfCheck) drawWitnesses(ctx context.Context, epoch protocol.Epoch) ([]*apiv1.RelayEndpoint, error) {
+func (c *selfCheck) fetchWitnesses(ctx context.Context, epoch protocol.Epoch) ([]witness, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	ids, err := auditnode.DrawRelays(ctx, c.ledger, epoch, witnessCount, protocol.RelayID(c.view.GetSnapshot().Relay.GetId()))
-	witnesses, failures := make([]*apiv1.RelayEndpoint, len(ids)), make([]error, len(ids))
-	var queries sync.WaitGroup
-	for index, id := range ids {
-		queries.Go(func() {
-			var record *apiv1.Relay
-			record, failures[index] = c.ledger.GetRelay(ctx, id)
-			witnesses[index] = newEndpoint(record)
+	ids, stakes, err := auditnode.ListStakes(ctx, c.ledger, epoch, protocol.RelayID(c.view.GetSnapshot().Relay.GetId()))
+	witnesses := make([]witness, 0, witnessDrawCount)
+	var queries errgroup.Group
+	for index, drawCount := range drawWitnesses(stakes) {
+		witnesses = append(witnesses, witness{drawCount: drawCount})
+		drawn := &witnesses[len(witnesses)-1]
+		queries.Go(func() error {
+			record, err := c.ledger.GetRelay(ctx, ids[index])
+			drawn.endpoint = newEndpoint(record)
+			return err
 		})
 	}
-	queries.Wait()
-	return witnesses, errors.Join(append(failures, err)...)
+	return witnesses, errors.Join(err, queries.Wait())
 }
 
 // leaveAfterRecovery returns when the relay's maintenance has ended, belongs to its operator, or ctx ends.
@@ -203,8 +212,8 @@ func (c *selfCheck) leaveAfterRecovery(ctx context.Context, minStay time.Duratio
 			continue
 		}
 		if testsLink {
-			losses := c.measureLink(ctx)
-			if c.linkLoss.Set(losses.getSharedLoss()); len(c.witnesses) > 0 && !losses.hasRecovered() {
+			loss, isMeasured := c.measureLink(ctx)
+			if c.linkLoss.Set(loss); !isMeasured || loss > recoveredLinkLoss {
 				continue
 			}
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/stream/relay"
@@ -26,6 +27,9 @@ const (
 	statusActive      = apiv1.RelayStatus_RELAY_STATUS_ACTIVE
 	statusMaintenance = apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE
 	checkedEpoch      = 2 * time.Second
+	// Relay 1 and the next three have 85% of the stake, and the other 12 share the rest.
+	peerCount, honestCount   = 15, 4
+	firstColluderID, noRelay = honestCount + 1, 100
 )
 
 // checkedRelay runs the selfCheck of relay 1 against a ledger, on a host that always retransmits a tenth of its segments.
@@ -37,9 +41,10 @@ type checkedRelay struct {
 	check  *selfCheck
 	view   *view.View
 	stop   func()
-	// The paths to the relays with an ID up to lossyCount lose a tenth, and those above answeringCount are cut.
-	lossyCount, answeringCount atomic.Uint32
-	pathTestCount              atomic.Int32
+	// The paths to the relays with an ID from firstLossyID on lose a tenth. The others give no result while areOthersBusy.
+	firstLossyID  atomic.Uint32
+	areOthersBusy atomic.Bool
+	pathTestCount atomic.Int32
 }
 
 func startCheckedRelay(t *testing.T) *checkedRelay {
@@ -47,8 +52,12 @@ func startCheckedRelay(t *testing.T) *checkedRelay {
 	r := &checkedRelay{Cluster: ledgertest.Start(t, ledgertest.Config{NodeCount: 1, EpochLength: checkedEpoch}), t: t}
 	var views sync.WaitGroup
 	t.Cleanup(views.Wait)
-	for index := range witnessCount + 1 {
-		added := r.AddRelay(fmt.Sprintf("relay-%d.invalid:7200", index), 10_000)
+	for index := range peerCount + 1 {
+		stake := protocol.Amount(10_000)
+		if index < honestCount {
+			stake = 170_000
+		}
+		added := r.AddRelay(fmt.Sprintf("relay-%d.invalid:7200", index), stake)
 		followed := view.New(view.Config{Client: r.NewClient(added.NodeKey), Filter: view.NewRelayFilter(added.NodeKey.Public()), Logger: slog.New(slog.DiscardHandler)})
 		views.Go(func() { _ = followed.Run(t.Context()) })
 		if r.relays = append(r.relays, added); index == 0 {
@@ -56,11 +65,11 @@ func startCheckedRelay(t *testing.T) *checkedRelay {
 		}
 	}
 	r.AddStream(r.AddSponsor("sponsor", "issuer.invalid:7300"), &apiv1.StreamSettings{
-		Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: witnessCount + 1, PayPerEpoch: 1000, DeadlineMs: 2000,
+		Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: peerCount + 1, PayPerEpoch: 1000, DeadlineMs: 2000,
 	})
 	r.WaitUntil("the relay has its stream", func() bool { return len(r.view.GetSnapshot().Routes) > 0 })
 	r.Launch()
-	r.answeringCount.Store(witnessCount + 1)
+	r.firstLossyID.Store(noRelay)
 	r.config = Config{
 		Genesis: r.Genesis, Key: r.relays[0].NodeKey, DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), AllowsMaintenance: func() bool { return true },
 	}
@@ -77,10 +86,10 @@ func (r *checkedRelay) startCheck() {
 		return counts, nil
 	}
 	check.measurePath = func(_ context.Context, witness *apiv1.RelayEndpoint) (float64, bool) {
-		if r.pathTestCount.Add(1); witness.GetRelayId() <= r.lossyCount.Load() {
+		if r.pathTestCount.Add(1); witness.GetRelayId() >= r.firstLossyID.Load() {
 			return 0.1, true
 		}
-		return 0, witness.GetRelayId() <= r.answeringCount.Load()
+		return 0, !r.areOthersBusy.Load()
 	}
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
@@ -107,7 +116,7 @@ func (r *checkedRelay) waitForRelease() {
 
 // requireStatusAfterTests lets the daemon complete several tests of its link.
 func (r *checkedRelay) requireStatusAfterTests(expected apiv1.RelayStatus) {
-	for endCount := r.pathTestCount.Load() + 5*witnessCount; r.pathTestCount.Load() < endCount; {
+	for endCount := r.pathTestCount.Load() + 5*peerCount; r.pathTestCount.Load() < endCount; {
 		previousCount := r.pathTestCount.Load()
 		r.WaitUntil("a path is tested", func() bool { return r.pathTestCount.Load() > previousCount })
 		require.Equal(r.t, expected, r.getStatus())
@@ -120,32 +129,42 @@ func (r *checkedRelay) setMaintenance(index int, isEnabled bool) {
 
 func TestLossyLinkEntersMaintenanceUntilItRecoversEvenAcrossARestart(t *testing.T) {
 	r := startCheckedRelay(t)
-	r.lossyCount.Store(1 + 8)
-	r.requireStatusAfterTests(statusActive)
-	r.lossyCount.Store(1 + 9)
+	r.firstLossyID.Store(1)
 	r.waitForEntry()
 	r.stop()
 	r.startCheck()
 	r.requireStatusAfterTests(statusMaintenance)
 	require.InDelta(t, 0.1, testutil.ToFloat64(r.check.linkLoss), 0)
-	r.lossyCount.Store(1 + 2)
+	r.firstLossyID.Store(noRelay)
 	r.waitForRelease()
 	require.Equal(t, statusActive, r.getStatus())
 }
 
-func TestAFewLossyWitnessesInAPartitionAreNoFault(t *testing.T) {
+func TestColludersWithSplitStakeNeitherMoveARelayNorKeepItAway(t *testing.T) {
 	r := startCheckedRelay(t)
-	r.answeringCount.Store(0)
-	r.lossyCount.Store(1 + 5)
+	r.areOthersBusy.Store(true)
+	r.firstLossyID.Store(firstColluderID)
 	r.requireStatusAfterTests(statusActive)
+	r.firstLossyID.Store(1)
+	r.waitForEntry()
+	r.firstLossyID.Store(firstColluderID)
+	r.waitForRelease()
+	require.Equal(t, statusActive, r.getStatus())
+}
+
+func TestSharedLossNeedsTenOfSixteenDraws(t *testing.T) {
+	for lossyCount, expected := range map[int]float64{lossyDrawCount - 1: 0, lossyDrawCount: 0.1} {
+		witnesses := []witness{{&apiv1.RelayEndpoint{RelayId: 1}, lossyCount}, {&apiv1.RelayEndpoint{}, witnessDrawCount - lossyCount}}
+		require.InDelta(t, expected, measureSharedLoss(witnesses, func(endpoint *apiv1.RelayEndpoint) (float64, bool) { return 0.1 * float64(endpoint.RelayId), true }), 0)
+	}
 }
 
 func TestDaemonDoesNotEndAMaintenanceThatTheOperatorRepeated(t *testing.T) {
 	r := startCheckedRelay(t)
-	r.lossyCount.Store(1 + witnessCount)
+	r.firstLossyID.Store(1)
 	r.waitForEntry()
 	r.setMaintenance(0, true)
-	r.lossyCount.Store(0)
+	r.firstLossyID.Store(noRelay)
 	r.waitForRelease()
 	require.Equal(t, statusMaintenance, r.getStatus())
 }
@@ -154,7 +173,7 @@ func TestRelayStaysWhileATenthIsInMaintenanceOrItsOperatorForbidsIt(t *testing.T
 	r := startCheckedRelay(t)
 	r.setMaintenance(1, true)
 	r.setMaintenance(2, true)
-	r.lossyCount.Store(1 + witnessCount)
+	r.firstLossyID.Store(1)
 	r.requireStatusAfterTests(statusActive)
 
 	r.stop()
