@@ -21,7 +21,7 @@ import (
 
 // newScaledNetwork returns scale times 6,000 relays with Zipf stake and 40,000 unassigned streams with log-normal
 // pay, of which 5% are wide.
-func newScaledNetwork(b *testing.B, scale int) *statetest.Network {
+func newScaledNetwork(b *testing.B, scale int, funding uint64) *statetest.Network {
 	network, random := statetest.NewNetwork(b, epochLength), rand.New(rand.NewPCG(1, 2))
 	relayCount := 6000 * scale
 	for rank := range relayCount {
@@ -33,7 +33,7 @@ func newScaledNetwork(b *testing.B, scale int) *statetest.Network {
 		if index%20 == 0 {
 			positionCount = 10 + random.Uint32N(21)
 		}
-		orders[index] = newOrder(fmt.Sprint("stream ", index), positionCount, 1+uint64(300*math.Exp(random.NormFloat64())), 1<<30)
+		orders[index] = newOrder(fmt.Sprint("stream ", index), positionCount, 1+uint64(300*math.Exp(random.NormFloat64())), funding)
 	}
 	for batch := range slices.Chunk(orders, state.MaxBatchSize) {
 		network.CreateStreams(batch...)
@@ -70,7 +70,7 @@ func BenchmarkState(b *testing.B) {
 }
 
 func benchmarkScale(b *testing.B, scale int) {
-	unassigned := newScaledNetwork(b, scale)
+	unassigned := newScaledNetwork(b, scale, 1<<30)
 	b.Run("AssignAll", func(b *testing.B) {
 		var network *statetest.Network
 		for b.Loop() {
@@ -157,9 +157,11 @@ func addTraffic(network *statetest.Network) {
 func BenchmarkEpoch(b *testing.B) {
 	for _, scale := range []int{1, 10} {
 		b.Run(fmt.Sprintf("scale=%dx", scale), func(b *testing.B) {
-			network := newScaledNetwork(b, scale)
+			network := newScaledNetwork(b, scale, 10_000)
 			network.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
 			network.MustSubmit(owner, &apiv1.WithdrawStake{RelayId: 1})
+			// Each settlement refills every deposit.
+			network.MustSubmit(statetest.Sponsor, &apiv1.SetBudget{MonthlyLimit: math.MaxUint64, RunwayMs: (24 * time.Hour).Milliseconds()})
 			network.Launch()
 			relayIDs, durations := slices.Collect(network.IterateRelayIDs(0)), map[string][]time.Duration{}
 			runEpoch := func() {
