@@ -52,7 +52,7 @@ func TestBatchAndSingleVerificationAgree(t *testing.T) {
 		{"truncated", key.Public(), genuine[:63], false},
 		{"empty", key.Public(), nil, false},
 	}
-	batch := identity.NewBatchVerifier(identity.NewKeyCache(len(cases)))
+	batch := identity.NewBatchVerifier(identity.NewTableCache(len(cases), 1))
 	for _, c := range cases {
 		batch.Add(c.key, "test", network, payload, c.signature)
 	}

@@ -31,8 +31,9 @@ type TableCache struct {
 	tableOwners *lru.Cache[*tabledKey, struct{}]
 }
 
-// tabledKey is a key that has made a valid signature, so it is canonical and not of small order.
+// tabledKey gets a table only after valid signatures, so such a key is canonical and not of small order.
 type tabledKey struct {
+	key        PublicKey
 	expanded   *ed25519.ExpandedPublicKey
 	validCount atomic.Int64
 	// negatedTable is nil below tableThreshold.
@@ -44,41 +45,54 @@ func NewTableCache(keyCount, tableCount int) (c TableCache) {
 	c.keys, _ = lru.New[PublicKey, *tabledKey](keyCount)
 	c.tableOwners, _ = lru.NewWithEvict(tableCount, func(owner *tabledKey, _ struct{}) {
 		owner.negatedTable.Store(nil)
-		owner.validCount.Store(0)
+		owner.validCount.Store(1)
 	})
 	return c
 }
 
 // Verify is PublicKey.Verify. A table only accepts; every other signature takes the general path.
 func (c TableCache) Verify(key PublicKey, domain Domain, network protocol.NetworkID, payload, signature []byte) bool {
-	known, isKnown := c.keys.Get(key)
-	if !isKnown {
-		expanded, err := ed25519.NewExpandedPublicKey(key[:])
-		if err != nil {
-			return false
-		}
-		known = &tabledKey{expanded: expanded}
-	}
-	if known.isExactSignature(key, domain, network, payload, signature) {
-		return true
-	}
-	if !ed25519.VerifyExpanded(known.expanded, encodeSignedBytes(domain, network, payload), signature) {
+	known := c.expandKey(key)
+	if known == nil {
 		return false
 	}
-	if !isKnown {
-		c.keys.ContainsOrAdd(key, known)
-	} else if known.validCount.Add(1) == tableThreshold {
-		if point, err := new(edwards25519.Point).SetBytes(key[:]); err == nil {
+	if known.isExactSignature(domain, network, payload, signature) {
+		return true
+	}
+	isValid := ed25519.VerifyExpanded(known.expanded, encodeSignedBytes(domain, network, payload), signature)
+	if isValid {
+		c.countValidSignature(known)
+	}
+	return isValid
+}
+
+// expandKey returns nil if key is no point. The cache holds the result only after its first valid signature.
+func (c TableCache) expandKey(key PublicKey) *tabledKey {
+	if known, isKnown := c.keys.Get(key); isKnown {
+		return known
+	}
+	expanded, err := ed25519.NewExpandedPublicKey(key[:])
+	if err != nil {
+		return nil
+	}
+	return &tabledKey{key: key, expanded: expanded}
+}
+
+func (c TableCache) countValidSignature(known *tabledKey) {
+	switch known.validCount.Add(1) {
+	case 1:
+		c.keys.ContainsOrAdd(known.key, known)
+	case 1 + tableThreshold:
+		if point, err := new(edwards25519.Point).SetBytes(known.key[:]); err == nil {
 			known.negatedTable.Store(newPointTable(point.Negate(point), keyWindowBits))
 			c.tableOwners.Add(known, struct{}{})
 		}
 	}
-	return true
 }
 
 // isExactSignature reports whether k has a table, S is reduced, and R is the canonical encoding of [S]B - [h]A. That
 // implies the cofactored equation, and every signature of PrivateKey.Sign satisfies it.
-func (k *tabledKey) isExactSignature(key PublicKey, domain Domain, network protocol.NetworkID, payload, signature []byte) bool {
+func (k *tabledKey) isExactSignature(domain Domain, network protocol.NetworkID, payload, signature []byte) bool {
 	table := k.negatedTable.Load()
 	if table == nil || len(signature) != SignatureSize {
 		return false
@@ -87,7 +101,7 @@ func (k *tabledKey) isExactSignature(key PublicKey, domain Domain, network proto
 	if _, err := response.SetCanonicalBytes(signature[32:]); err != nil {
 		return false
 	}
-	hashed := append(append(make([]byte, 0, 320), signature[:32]...), key[:]...) // It stays on the stack.
+	hashed := append(append(make([]byte, 0, 320), signature[:32]...), k.key[:]...) // It stays on the stack.
 	digest := sha512.Sum512(appendSignedBytes(hashed, domain, network, payload))
 	_, _ = challenge.SetUniformBytes(digest[:]) // It fails only for another length.
 	terms := termBuffers.Get().(*[maxTermCount]term)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"filippo.io/edwards25519"
+	libcache "github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -125,7 +126,7 @@ func TestTableAcceptsOrdinarySignaturesAndNoAlteredBit(t *testing.T) {
 	for bit := range 8 * 2 * SignatureSize {
 		nonce, payload := newRandomScalar(), make([]byte, SignatureSize)
 		input := slices.Concat(signer.sign(nonce, encodePoint(nonce, edwards25519.NewIdentityPoint()), payload), payload)
-		require.True(t, known.isExactSignature(signer.key, tableDomain, protocol.NetworkID{}, input[SignatureSize:], input[:SignatureSize]), "%x", input)
+		require.True(t, known.isExactSignature(tableDomain, protocol.NetworkID{}, input[SignatureSize:], input[:SignatureSize]), "%x", input)
 		input[bit/8] ^= 1 << (bit % 8)
 		require.False(t, cache.Verify(signer.key, tableDomain, protocol.NetworkID{}, input[SignatureSize:], input[:SignatureSize]), "bit %d of %x", bit, input)
 	}
@@ -193,7 +194,7 @@ func BenchmarkTableCache(b *testing.B) {
 			}
 			keys[index], signatures[index] = signer.Public(), signer.Sign(tableDomain, protocol.NetworkID{}, getPayload(index))
 		}
-		tables, expanded := NewTableCache(1024, 64), NewKeyCache(1024).verifier
+		tables, expanded := NewTableCache(1024, 64), libcache.NewVerifier(libcache.NewLRUCache(1024))
 		for name, verify := range map[string]func(int) bool{
 			"tables": func(index int) bool {
 				return tables.Verify(keys[index], tableDomain, protocol.NetworkID{}, getPayload(index), signatures[index])

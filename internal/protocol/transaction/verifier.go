@@ -11,8 +11,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
-// signerKeys has capacity for every relay, publisher and sponsor of the full scale.
-var signerKeys = identity.NewKeyCache(16_384)
+// signerKeys has capacity for every relay, publisher and sponsor of the full scale. Its tables take up to 40 MiB.
+var signerKeys = identity.NewTableCache(16_384, 256)
 
 // verifiedDigests spares a node the second and third check of a transaction that its API takes, applies and confirms.
 var verifiedDigests digestCache
@@ -46,7 +46,7 @@ func (c *digestCache) add(digest protocol.Hash) {
 // Verifier checks the signatures of many transactions at once. It is not safe for concurrent use.
 type Verifier struct {
 	network protocol.NetworkID
-	batch   identity.BatchVerifier
+	batch   *identity.BatchVerifier
 	added   []addedTransaction
 	// positions has the index in batch of each distinct signature, by the digest of it and of what it signs.
 	positions map[protocol.Hash]int

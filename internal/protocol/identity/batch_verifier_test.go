@@ -15,8 +15,8 @@ func TestCachedVerificationAgreesWithVerify(t *testing.T) {
 	signers := []identity.PrivateKey{identity.GenerateKey(), identity.GenerateKey(), identity.GenerateKey()}
 	// The identity point has small order, and accepts the signature (identity, 0) under a lax verifier.
 	smallOrderKey, smallOrderSignature := identity.PublicKey{1}, append([]byte{1}, make([]byte, identity.SignatureSize-1)...)
-	keys := identity.NewKeyCache(2)
-	for _, batchSize := range []int{1, 20, 200} {
+	keys := identity.NewTableCache(3, 2)
+	for _, batchSize := range []int{1, 20, 3000, 200} { // The third earns tables, and evicts one.
 		verifier := identity.NewBatchVerifier(keys)
 		var expected []bool
 		for index := range batchSize {
