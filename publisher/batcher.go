@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/platform/timer"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
@@ -13,7 +14,7 @@ const itemsPerWorker = 32
 
 // batcher runs the rounds of a publishercore.Cadence.
 type batcher struct {
-	timer *preciseTimer
+	timer timer.Precise
 
 	mutex   sync.Mutex
 	cadence publishercore.Cadence[*stream]
@@ -24,19 +25,22 @@ type batcher struct {
 	links []*link
 }
 
-func (b *batcher) addStream(now time.Time, opened *stream, sendAt time.Time, startsHold bool) {
+// addStream takes a stream that has opened a batch, and has the result of Cadence.AddBatch.
+func (b *batcher) addStream(now time.Time, opened *stream) (isListed bool) {
+	sendAt, startsHold := opened.hold.RecordBatch(now)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.cadence.AddBatch(opened); startsHold {
+	if isListed = b.cadence.AddBatch(now, opened, opened.hold.IsHolding()); startsHold {
 		b.cadence.AddHold(opened, sendAt)
 	}
 	b.setTimerLocked(now)
+	return isListed
 }
 
 func (b *batcher) setTimerLocked(now time.Time) {
 	if roundAt, isScheduled := b.cadence.GetRoundTime(); isScheduled && (!b.isTimerSet || roundAt.Before(b.timerAt)) {
 		b.timerAt, b.isTimerSet = roundAt, true
-		b.timer.start(roundAt.Sub(now))
+		b.timer.Reset(roundAt.Sub(now))
 	}
 }
 
@@ -61,7 +65,7 @@ func (b *batcher) addLink(writable *link) {
 // runRounds returns when the timer is closed. It writes to the relays itself, because waking a goroutine for each costs more
 // than the write.
 func (b *batcher) runRounds() {
-	for streams := []*stream(nil); b.timer.wait(); clear(streams) {
+	for streams := []*stream(nil); b.timer.Wait(); clear(streams) {
 		var nextAt time.Time
 		streams, nextAt = b.takeRound(streams[:0])
 		runInChunks(streams, func(due *stream) { due.runRound(nextAt, b.addLink) })

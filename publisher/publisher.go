@@ -26,6 +26,7 @@ import (
 
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/platform/timer"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -86,7 +87,7 @@ type Config struct {
 	// idle publisher sends at once. The default is 1.5 ms. A stream that no relay keeps up with uses 100 ms.
 	BatchInterval time.Duration
 	// LatencyBudget is how long a message of a busy stream may wait in all, up to 100 ms, so that several batches share each write.
-	// The default is 9 ms. A value up to BatchInterval adds no wait.
+	// The default is 10 ms. A value up to BatchInterval adds no wait.
 	LatencyBudget time.Duration
 	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
 	BufferSize int64
@@ -117,6 +118,8 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("publisher: Config.LatencyBudget is %s, expected 0 to %s", c.LatencyBudget, maxBatchInterval)
 	case c.BufferSize < minBufferSize:
 		return fmt.Errorf("publisher: Config.BufferSize is %d, expected at least %d", c.BufferSize, minBufferSize)
+	case c.LatencyBudget <= c.BatchInterval:
+		c.LatencyBudget = 0
 	}
 	return nil
 }
@@ -186,14 +189,8 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	if config.Ledger, err = config.Ledger.CloneWithKey(config.Key); err != nil {
 		return nil, err
 	}
-	timer, err := newPreciseTimer()
-	if err != nil {
-		config.Ledger.Close()
-		return nil, err
-	}
 	state, err := openStateDirectory(config.StateDirectory, config.Logger)
 	if err != nil {
-		timer.close()
 		config.Ledger.Close()
 		return nil, err
 	}
@@ -205,7 +202,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		fetchSlots:      semaphore.NewWeighted(maxFetchingStreams),
 		drainingStreams: map[*stream]struct{}{}, registrar: registrar{wake: make(chan struct{}, 1)},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
-		batcher:     batcher{timer: timer, cadence: publishercore.Cadence[*stream]{Interval: config.BatchInterval}},
+		batcher:     batcher{timer: timer.NewPrecise(), cadence: publishercore.Cadence[*stream]{Interval: config.BatchInterval}},
 		view: view.New(view.Config{
 			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath,
 			Now: config.Now, Logger: config.Logger,
@@ -362,7 +359,7 @@ func (p *Publisher) endStreams() error {
 	rateReport.Wait()
 	hasLedger := p.view.IsConnected()
 	p.cancel()
-	p.batcher.timer.close()
+	p.batcher.timer.Close()
 	p.tasks.Wait()
 	if hasLedger {
 		p.reportLastService()

@@ -27,7 +27,9 @@ type stream struct {
 	timerDeadline time.Time
 	// awaitsRound is true while the batcher lists the stream.
 	awaitsRound bool
-	hold        publishercore.HoldPolicy
+	// sealAt ends the open batch of a held stream that the batcher does not list.
+	sealAt time.Time
+	hold   publishercore.HoldPolicy
 	// heldRelays are the entries of Actions.Writable that wait for the end of the hold.
 	heldRelays []protocol.RelayID
 	// progress, when not nil, is closed at the core's next progress.
@@ -50,7 +52,7 @@ func (s *stream) runRound(nextAt time.Time, startWrite func(*link)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	s.awaitsRound = false
+	s.awaitsRound, s.sealAt = false, now
 	if s.core.HandleRound(now); s.hold.CanHoldUntil(nextAt) {
 		s.executeActionsLocked(now, nil)
 		return
@@ -90,9 +92,9 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 		s.scheduleWritesLocked(actions.Writable, startWrite)
 	}
 	if actions.HasOpenedBatch && !s.awaitsRound {
-		s.awaitsRound = true
-		sendAt, startsHold := s.hold.RecordBatch(now)
-		s.publisher.batcher.addStream(now, s, sendAt, startsHold)
+		if s.awaitsRound = s.publisher.batcher.addStream(now, s); !s.awaitsRound {
+			s.sealAt = now.Add(max(0, s.sealAt.Add(s.publisher.config.BatchInterval).Sub(now)))
+		}
 	}
 	if actions.HasProgress && s.progress != nil {
 		close(s.progress)
@@ -155,6 +157,10 @@ func (s *stream) applyAttempt(attempt func(now time.Time) bool) (progress <-chan
 
 func (s *stream) publishMessage(ctx context.Context, message wire.Message) (sequence Sequence, err error) {
 	waitError := s.waitUntil(ctx, func(now time.Time) bool {
+		if s.hold.IsHolding() && !s.awaitsRound && now.After(s.sealAt) {
+			s.core.HandleRound(now)
+			s.executeActionsLocked(now, nil)
+		}
 		if sequence, err = s.core.PublishMessage(now, message); err == nil {
 			s.rate.recordMessage()
 		} else {

@@ -169,7 +169,7 @@ func (c *Client) openSubscription(ctx context.Context, request Request, notify f
 	}
 	subscription := newSubscription(c, request, mode, patterns)
 	if notify != nil {
-		subscription.queue.notify = notify
+		subscription.queue.notify, subscription.isWatched = notify, true
 	}
 	if err := subscription.start(ctx); err != nil {
 		subscription.Close()

@@ -116,12 +116,18 @@ func (s *Subscription) takeBatch() (batch delivery, exists bool, err error) {
 	}
 	s.queue.isAwaitingKey = false
 	s.queue.removeFirst()
-	if limit := s.queue.getLimit(); s.queue.isPaused && s.queue.size <= limit-limit/resumeDivisor {
+	if limit := s.queue.getLimit(); s.queue.size <= limit-limit/resumeDivisor {
+		s.resumeLocked()
+	}
+	return batch, exists, err
+}
+
+func (s *Subscription) resumeLocked() {
+	if s.queue.isPaused {
 		s.queue.isPaused = false
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventResume})
 		s.queue.resumed.Broadcast()
 	}
-	return batch, exists, err
 }
 
 // awaitKeyLocked requests a grant, and returns false once no grant is going to have the key.

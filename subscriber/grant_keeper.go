@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/internal/platform/timer"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
@@ -36,7 +37,7 @@ type renewalState struct {
 	isRefreshDue, isUrgent bool
 	// timer is nil before the first grant, and has fired during a request.
 	timer           *time.Timer
-	longTicketTimer *time.Timer
+	longTicketTimer *timer.Timer
 }
 
 func (s *Subscription) requestGrant(ctx context.Context) (*apiv1.Grant, error) {

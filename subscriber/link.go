@@ -78,17 +78,26 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 		handshakeStartedAt, dialedAddress = time.Now(), address
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
+	verifier := s.client.getVerifier(s.grant)
+	verifier.AddLinks(1)
+	var handleOffer func()
+	if !s.isWatched && relay == s.stats.PrimaryRelay {
+		handleOffer = s.queue.wake.notify
+	}
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
 		Dial: dial, Relay: opened.endpoint, UseWebSocket: s.request.UseWebSocket, IsRedundant: isRedundant,
-		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
+		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: verifier,
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
-		HandleRoute: s.handleRoute,
+		HandleRoute: s.handleRoute, HandleOffer: handleOffer, TrustsChains: true,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
 				s.client.dials.recordHandshake(dialedAddress, handshakeStartedAt)
 			}
 			if event.Frame == nil {
 				endHandshake()
+			}
+			if event.Kind == subscribercore.LinkClosed {
+				verifier.AddLinks(-1)
 			}
 			s.handleLinkEvent(opened, event)
 		},
@@ -133,6 +142,10 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 		defer processGate.releaseSlot()
 	}
 	defer s.mutex.Unlock()
+	if source == s.borrowed { // The caller is Next, which empties the queue after this read.
+		s.isNextReading = false
+		s.resumeLocked()
+	}
 	for s.queue.isPaused && event.Kind != subscribercore.LinkQueued && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
 		s.queue.resumed.Wait()
 	}

@@ -161,10 +161,8 @@ func (s *Subscription) Next(ctx context.Context) (Message, error) {
 		} else if exists || err != nil {
 			return message, err
 		}
-		select {
-		case <-s.queue.wake:
-		case <-ctx.Done():
-			return Message{}, ctx.Err()
+		if err := s.waitForChange(ctx); err != nil {
+			return Message{}, err
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/platform/timer"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
@@ -68,7 +69,7 @@ func (s *Subscription) getStatusLocked() Status {
 
 // statusLog logs each State that lasts.
 type statusLog struct {
-	timer           *time.Timer
+	timer           *timer.Timer
 	current, logged State
 	// batchCount is Stats.Batches when the timer started.
 	batchCount uint64

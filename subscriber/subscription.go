@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/platform/timer"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -21,8 +21,15 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
-// releaseTimeout bounds the requests to the issuer in Close.
-const releaseTimeout = 2 * time.Second
+const (
+	// releaseTimeout bounds the requests to the issuer in Close.
+	releaseTimeout = 2 * time.Second
+	// maxTimerLead is how early a subscription's timer may be. Each frame postpones the wake time, and a busy stream's lies
+	// further ahead than this, so its timer neither fires nor moves for each frame.
+	maxTimerLead = wire.BurstInterval
+)
+
+var timers timer.Queue
 
 // Subscription receives one stream. It reads, repairs and reconnects in the background, whether or not Next is being
 // called, until its queue is full. Next may be called from one goroutine at a time, and the other methods from any.
@@ -38,7 +45,9 @@ type Subscription struct {
 	cancel   context.CancelFunc
 	started  chan struct{}
 	isClosed atomic.Bool
-	receipts *receiptSender
+	// isWatched means that a Watchlist polls the subscription, and nothing calls Next.
+	isWatched bool
+	receipts  *receiptSender
 	// The goroutine in Next owns reader.
 	reader reader
 
@@ -48,7 +57,7 @@ type Subscription struct {
 	// isBeforeLive is true from the start until the core has delivered what preceded it.
 	isBeforeLive bool
 	core         *subscribercore.Subscription
-	timer        *time.Timer
+	timer        *timer.Timer
 	timerAt      time.Time
 	grant        *grant
 	ticket       *apiv1.Ticket
@@ -58,6 +67,9 @@ type Subscription struct {
 	series  ticket.Series
 	renewal renewalState
 	links   map[RelayID]*link
+	// borrowed is the link that Next reads, and polls the queue after. isNextReading is true until that has an event.
+	borrowed      *link
+	isNextReading bool
 	// linkErr is the latest failure of a link, and endErr what Next returns after the last message.
 	linkErr, endErr error
 	queue           deliveryQueue
@@ -75,8 +87,6 @@ func (s signal) notify() {
 	}
 }
 
-func newIdleTimer(callback func()) *time.Timer { return time.AfterFunc(math.MaxInt64, callback) }
-
 func newSubscription(client *Client, request Request, mode subscribercore.Mode, patterns []wire.Pattern) *Subscription {
 	s := &Subscription{
 		client: client, request: request, key: identity.GenerateKey(), logger: client.config.Logger.With("stream", request.Source.StreamName),
@@ -89,8 +99,8 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	s.issuer.UsesWebSocket = request.UseWebSocket
 	s.receipts = newReceiptSender(s.submitReceipt)
 	s.queue.wake, s.queue.resumed.L, s.queue.freeBytes = make(signal, 1), &s.mutex, &client.freeBytes
-	s.queue.notify = s.queue.wake.notify
-	s.timer, s.renewal.longTicketTimer, s.statusLog.timer = newIdleTimer(s.handleTimer), newIdleTimer(s.showDueLongTicket), newIdleTimer(s.logStatus)
+	s.queue.notify = s.wakeNextLocked
+	s.timer, s.renewal.longTicketTimer, s.statusLog.timer = timers.NewTimer(s.handleTimer), timers.NewTimer(s.showDueLongTicket), timers.NewTimer(s.logStatus)
 	return s
 }
 
@@ -141,12 +151,11 @@ func (s *Subscription) stepLocked(event subscribercore.Event) {
 		s.isBeforeLive = false
 		s.queue.push(delivery{endsBacklog: true})
 	}
-	if s.queue.size >= s.queue.getLimit() && !s.queue.isPaused {
+	if s.queue.size >= s.queue.getLimit() && !s.queue.isPaused && (s.borrowed == nil || s.isNextReading) {
 		s.queue.isPaused = true
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventPause})
 	}
-	// Most events postpone the wake time. An early tick is cheaper than a timer operation for each.
-	if wakeAt := s.core.GetWakeTime(); !wakeAt.IsZero() && (s.timerAt.IsZero() || wakeAt.Before(s.timerAt)) {
+	if wakeAt := s.core.GetWakeTime(); !wakeAt.IsZero() && (s.timerAt.IsZero() || wakeAt.Before(s.timerAt) || wakeAt.Sub(s.timerAt) > maxTimerLead) {
 		s.timerAt = wakeAt
 		s.timer.Reset(wakeAt.Sub(now))
 	}
@@ -174,8 +183,8 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		s.endErr, s.hasEnded = cmp.Or(s.endErr, ErrClosed), true
 		s.cancel()
 		s.renewal.stopTimer()
-		for _, timer := range []*time.Timer{s.timer, s.renewal.longTicketTimer, s.statusLog.timer} {
-			timer.Stop()
+		for _, pending := range []*timer.Timer{s.timer, s.renewal.longTicketTimer, s.statusLog.timer} {
+			pending.Stop()
 		}
 		s.queue.notify()
 	default:

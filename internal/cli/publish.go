@@ -18,7 +18,7 @@ import (
 )
 
 type latencyBudgetFlag struct {
-	LatencyBudget time.Duration `env:"STREAMJURY_LATENCY_BUDGET" placeholder:"DURATION" help:"How long a message of a busy stream may wait for later ones, to share their writes, up to 100ms. The default is 9ms."`
+	LatencyBudget time.Duration `env:"STREAMJURY_LATENCY_BUDGET" placeholder:"DURATION" help:"How long a message of a busy stream may wait for later ones, to share their writes, up to 100ms. The default is 10ms."`
 }
 
 type publishCommand struct {

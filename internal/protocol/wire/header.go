@@ -176,6 +176,9 @@ func decodeFields(frame Frame) (Header, error) {
 		KeyID:             payloadkey.ID(binary.BigEndian.Uint64(body[keyIDOffset:])),
 		RetainedAfter:     protocol.Sequence(binary.BigEndian.Uint64(body[retainedOffset:])),
 	}
+	if header.BatchNumber > 1 { // The bytes of these fields are a chainDigest.
+		header.Previous, header.UncertainBefore = header.FirstSequence-1, 0
+	}
 	if body[flagsOffset] >= flagLimit || !header.isConsistent() {
 		return Header{}, fmt.Errorf("%w: inconsistent header %+v with flags %d", ErrMalformedFrame, header, body[flagsOffset])
 	}
@@ -189,10 +192,7 @@ func (h Header) isConsistent() bool {
 		h.BatchNumber == 0 || int64(h.BatchNumber) > index || index-1+int64(h.MessageCount) > MaxRunLength || h.RetainedAfter > 0 && h.RetainedAfter >= h.GetHead() {
 		return false
 	}
-	if h.BatchNumber == 1 {
-		return index == 1 && GetGeneration(h.Previous) < generation && h.UncertainBefore <= generation
-	}
-	return h.Previous == h.FirstSequence-1 && h.UncertainBefore == 0
+	return h.BatchNumber > 1 || index == 1 && GetGeneration(h.Previous) < generation && h.UncertainBefore <= generation
 }
 
 func (h Header) encodeFields(body []byte) {

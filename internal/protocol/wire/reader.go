@@ -27,6 +27,9 @@ func (r *Reader) HasFrame() bool {
 	return frame != nil || err != nil
 }
 
+// GetUnread returns the bytes that have arrived after the last frame, and are valid as long as that.
+func (r *Reader) GetUnread() []byte { return r.buffer[r.offset:] }
+
 // ReadFrame returns the next frame, which is valid until the next call.
 func (r *Reader) ReadFrame() (Frame, error) {
 	for {

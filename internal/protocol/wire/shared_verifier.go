@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -19,7 +20,8 @@ const (
 
 // SharedVerifier checks the signature of a frame once for all links that receive it. It is safe for concurrent use.
 type SharedVerifier struct {
-	verifier *Verifier
+	verifier  *Verifier
+	linkCount atomic.Int32
 
 	// mutex is held during a check, so that the other links wait for its result. It releases them all at once.
 	mutex sync.RWMutex
@@ -33,8 +35,14 @@ func NewSharedVerifier(verifier *Verifier) *SharedVerifier {
 	return &SharedVerifier{verifier: verifier}
 }
 
+// AddLinks counts the links that use v. A single one has no frame twice, so v then remembers none.
+func (v *SharedVerifier) AddLinks(count int32) { v.linkCount.Add(count) }
+
 // VerifyFrame is Verifier.VerifyFrame.
 func (v *SharedVerifier) VerifyFrame(frame Frame) (Header, error) {
+	if v.linkCount.Load() == 1 {
+		return v.verifier.VerifyFrame(frame)
+	}
 	if _, err := frame.DecodeHeader(); err != nil {
 		return Header{}, err
 	}

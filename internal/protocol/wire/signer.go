@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -25,9 +26,10 @@ type SignerConfig struct {
 
 // Signer numbers, encrypts and signs the frames of one run. It is not safe for concurrent use.
 type Signer struct {
-	config SignerConfig
-	next   Header
-	cipher runCipher
+	config    SignerConfig
+	next      Header
+	cipher    runCipher
+	lastBatch chainDigest
 }
 
 // NewSigner starts a run. Two signers of a stream must never share a Run, because they would reuse nonces.
@@ -73,8 +75,15 @@ func (s *Signer) SignRunEnd(publishTime time.Time) Frame {
 
 func (s *Signer) signFrame(frame Frame, header Header, publishTime time.Time) Frame {
 	header.PublishedAtMicros = publishTime.UnixMicro()
-	header.encodeFields(frame.Body())
-	signed := encodeSignedBytes(s.config.Scope, frame, hashCiphertext(frame))
+	if header.encodeFields(frame.Body()); header.BatchNumber > 1 {
+		copy(frame.Body()[previousOffset:], s.lastBatch[:])
+	}
+	proof := encodeProof(frame)
+	signed := encodeSignedBytes(s.config.Scope, frame, [sha256.Size]byte(proof[ProofSize-sha256.Size:]))
 	copy(frame.Body(), s.config.Key.Sign(frameDomain, s.config.Network, signed[:]))
+	if header.Type == TypeBatch {
+		copy(proof[HeaderSize:], frame.Body()[:streamOffset])
+		s.lastBatch = hashProof(&proof)
+	}
 	return frame
 }

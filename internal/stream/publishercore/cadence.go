@@ -13,6 +13,8 @@ type Cadence[T any] struct {
 	// nextAt is the earliest time of the next round.
 	nextAt time.Time
 	opened []T
+	// isUrgent means that one of opened is not held.
+	isUrgent bool
 	// held is in the order of AddHold, which is that of sendAt.
 	held []heldStream[T]
 }
@@ -22,8 +24,15 @@ type heldStream[T any] struct {
 	sendAt time.Time
 }
 
-// AddBatch lists a stream in the next round. The driver calls it after Actions.HasOpenedBatch.
-func (c *Cadence[T]) AddBatch(stream T) { c.opened = append(c.opened, stream) }
+// AddBatch lists a stream in the next round, after Actions.HasOpenedBatch. A held stream does not cause a round, which would only
+// wake the publisher to sign. It is then not listed, and the driver calls HandleRound before a message that is too late for the batch.
+func (c *Cadence[T]) AddBatch(now time.Time, stream T, isHeld bool) (isListed bool) {
+	roundAt, isScheduled := c.GetRoundTime()
+	if isListed = !isHeld || isScheduled && roundAt.Sub(now) <= c.Interval; isListed {
+		c.opened, c.isUrgent = append(c.opened, stream), c.isUrgent || !isHeld
+	}
+	return isListed
+}
 
 // AddHold lists a stream in the last round until sendAt.
 func (c *Cadence[T]) AddHold(stream T, sendAt time.Time) {
@@ -32,7 +41,7 @@ func (c *Cadence[T]) AddHold(stream T, sendAt time.Time) {
 
 // GetRoundTime returns when TakeRound is due. For an idle publisher that time has passed.
 func (c *Cadence[T]) GetRoundTime() (roundAt time.Time, isScheduled bool) {
-	if len(c.opened) == 0 && len(c.held) > 0 && c.held[0].sendAt.After(c.nextAt) {
+	if !c.isUrgent && len(c.held) > 0 && c.held[0].sendAt.After(c.nextAt) {
 		return c.held[0].sendAt, true
 	}
 	return c.nextAt, len(c.opened)+len(c.held) > 0
@@ -40,7 +49,7 @@ func (c *Cadence[T]) GetRoundTime() (roundAt time.Time, isScheduled bool) {
 
 // TakeRound appends the round's streams to streams, some of them twice. Every hold before nextAt ends in this round.
 func (c *Cadence[T]) TakeRound(now time.Time, streams []T) (_ []T, nextAt time.Time) {
-	streams, c.nextAt = append(streams, c.opened...), now.Add(c.Interval)
+	streams, c.nextAt, c.isUrgent = append(streams, c.opened...), now.Add(c.Interval), false
 	clear(c.opened)
 	for c.opened = c.opened[:0]; len(c.held) > 0 && c.held[0].sendAt.Before(c.nextAt); c.held = c.held[1:] {
 		streams, c.held[0] = append(streams, c.held[0].stream), heldStream[T]{}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// DefaultLatencyBudget keeps the p99 delay within 10 ms of sending each batch alone (journal/latency-budget.md).
-	DefaultLatencyBudget = 9 * time.Millisecond
+	DefaultLatencyBudget = 10 * time.Millisecond
 	// minSavedShare is the share of its writes that a stream must save to be delayed for it.
 	minSavedShare = 1.0 / 8
 	// averagedBatchCount is the time constant of that share, in batches.
@@ -20,7 +20,7 @@ const (
 // HoldPolicy decides whether a stream's batches wait for later ones, to share a write and a wake-up at every relay and
 // subscriber. They stay separate batches, because the audit counts its evidence in those.
 type HoldPolicy struct {
-	// Budget is the longest time from a message to its write, and Deadline that of the stream's route.
+	// Budget is the longest time from a message to its write, or 0 for no holds. Deadline is that of the stream's route.
 	Budget, Deadline time.Duration
 
 	isHolding bool
@@ -43,6 +43,9 @@ func (p *HoldPolicy) RecordBatch(now time.Time) (sendAt time.Time, startsHold bo
 	p.periodEnd, p.isHolding = now.Add(p.Budget), p.savedShare >= minSavedShare && p.Deadline >= minDeadlineRatio*p.Budget
 	return p.periodEnd, p.isHolding
 }
+
+// IsHolding reports whether a hold has started and not ended.
+func (p *HoldPolicy) IsHolding() bool { return p.isHolding }
 
 // CanHoldUntil reports whether the sealed batches may wait for the round at nextAt. Otherwise the driver sends them, and calls EndHold.
 func (p *HoldPolicy) CanHoldUntil(nextAt time.Time) bool {

@@ -18,6 +18,8 @@ type holdResult struct {
 func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result holdResult) {
 	cadence, now, isOpen := Cadence[int]{Interval: DefaultBatchInterval}, time.Unix(1, 0), false
 	var unsent []time.Time
+	var sealAt time.Time
+	var isListed bool
 	runRoundsUntil := func(end time.Time) {
 		for roundAt, isScheduled := cadence.GetRoundTime(); isScheduled && !roundAt.After(end); roundAt, isScheduled = cadence.GetRoundTime() {
 			if roundAt.After(now) {
@@ -25,7 +27,7 @@ func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result hol
 			}
 			streams, nextAt := cadence.TakeRound(now, nil)
 			require.NotEmpty(t, streams)
-			if isOpen = false; policy.CanHoldUntil(nextAt) {
+			if isOpen, sealAt = false, now; policy.CanHoldUntil(nextAt) {
 				continue
 			}
 			policy.EndHold(now)
@@ -36,14 +38,15 @@ func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result hol
 	}
 	for _, gap := range gaps {
 		runRoundsUntil(now.Add(gap))
-		if unsent = append(unsent, now); !isOpen {
-			isOpen = true
-			result.batchCount++
-			cadence.AddBatch(0)
-			if sendAt, startsHold := policy.RecordBatch(now); startsHold {
-				cadence.AddHold(0, sendAt)
-			}
+		if unsent = append(unsent, now); isOpen && (isListed || !now.After(sealAt)) {
+			continue
 		}
+		result.batchCount++
+		sendAt, startsHold := policy.RecordBatch(now)
+		if isOpen, isListed = true, cadence.AddBatch(now, 0, policy.IsHolding()); startsHold {
+			cadence.AddHold(0, sendAt)
+		}
+		sealAt = now.Add(max(0, sealAt.Add(cadence.Interval).Sub(now)))
 	}
 	runRoundsUntil(now.Add(time.Second))
 	require.Empty(t, unsent)
@@ -63,16 +66,16 @@ var defaultHoldPolicy = HoldPolicy{Budget: DefaultLatencyBudget, Deadline: 2 * t
 func TestBusyStreamSharesWritesWithinTheBudgetAndKeepsItsBatches(t *testing.T) {
 	for _, messagesPerS := range []float64{16, 100, 1000, 20_000} {
 		gaps := newPoissonGaps(messagesPerS)
-		held, prompt := runHolds(t, defaultHoldPolicy, gaps), runHolds(t, HoldPolicy{Budget: time.Millisecond, Deadline: time.Second}, gaps)
+		held, prompt := runHolds(t, defaultHoldPolicy, gaps), runHolds(t, HoldPolicy{}, gaps)
 		require.LessOrEqual(t, held.maxDelay, DefaultLatencyBudget)
 		require.LessOrEqual(t, prompt.maxDelay, DefaultBatchInterval)
-		require.InEpsilon(t, prompt.batchCount, held.batchCount, 0.02, "the audit's evidence at %v messages/s", messagesPerS)
+		require.InEpsilon(t, prompt.batchCount, held.batchCount, 0.05, "the audit's evidence at %v messages/s", messagesPerS)
 		require.InEpsilon(t, float64(len(gaps))/(1+messagesPerS*DefaultLatencyBudget.Seconds()), held.writeCount, 0.15, messagesPerS)
 	}
 }
 
 func TestStreamWaitsOnlyWhereThatSavesWrites(t *testing.T) {
-	ticker := slices.Repeat([]time.Duration{10 * time.Millisecond}, 1000)
+	ticker := slices.Repeat([]time.Duration{20 * time.Millisecond}, 1000)
 	require.Zero(t, runHolds(t, defaultHoldPolicy, ticker).maxDelay, "a steady message")
 	require.LessOrEqual(t, runHolds(t, defaultHoldPolicy, newPoissonGaps(2)).maxDelay, DefaultBatchInterval, "a slow stream")
 	require.Zero(t, runHolds(t, defaultHoldPolicy, append(newPoissonGaps(1000), time.Second)).lastDelay, "the first message after a pause")

@@ -198,7 +198,7 @@ func (p *testPublisher) runDueRound() {
 func (p *testPublisher) takeActions() {
 	actions := p.TakeActions()
 	if actions.HasOpenedBatch {
-		p.cadence.AddBatch(struct{}{})
+		p.cadence.AddBatch(p.world.now, struct{}{}, false)
 	}
 	p.needsLedger = p.needsLedger || actions.NeedsLedger
 	p.warnings = append(p.warnings, actions.Warnings...)

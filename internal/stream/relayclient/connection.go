@@ -93,6 +93,15 @@ func (c *Connection) readControl(expectedType wire.FrameType, body wire.Control)
 // HasFrame reports whether ReadFrame will return without blocking.
 func (c *Connection) HasFrame() bool { return c.reader.HasFrame() }
 
+// GetUnread is wire.Reader.GetUnread.
+func (c *Connection) GetUnread() []byte { return c.reader.GetUnread() }
+
+// IsInterruptible reports whether a read deadline ends a read, and leaves the connection usable. It clears that deadline.
+func (c *Connection) IsInterruptible() bool {
+	_, isTLS := c.plaintext.(*tls.Conn)
+	return isTLS && c.socket.SetReadDeadline(time.Time{}) == nil
+}
+
 // ReleaseBuffer frees the read buffer of an idle connection.
 func (c *Connection) ReleaseBuffer() { c.reader.ReleaseBuffer() }
 
@@ -107,6 +116,11 @@ func (c *Connection) WriteFrames(frames []byte) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
+	return c.WriteWithoutTimeout(frames)
+}
+
+// WriteWithoutTimeout is for a caller that closes a stalled connection itself. A deadline wakes the process even if it is met.
+func (c *Connection) WriteWithoutTimeout(frames []byte) error {
 	_, err := c.plaintext.Write(frames)
 	return err
 }

@@ -75,7 +75,7 @@ func (c *Connection) sendSubscribe(relay *apiv1.RelayEndpoint, network protocol.
 		return err
 	}
 	request.Proof = ticket.SignProof(subscriberKey, network, relayKey, binding)
-	return c.WriteControl(wire.TypeSubscribe, request)
+	return c.WriteWithoutTimeout(wire.EncodeControl(wire.TypeSubscribe, request))
 }
 
 func (c *Connection) readBinding() ([]byte, error) {

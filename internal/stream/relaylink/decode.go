@@ -13,9 +13,6 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
-// idleInterval is the wait for a frame after which a link counts as idle.
-const idleInterval = time.Second
-
 func (l *Link) subscribe(ctx context.Context) {
 	config, subscribe := l.config, relayclient.Subscribe
 	if config.UseWebSocket {
@@ -24,41 +21,20 @@ func (l *Link) subscribe(ctx context.Context) {
 	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
 		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), Redundant: config.IsRedundant})
 	if err != nil {
-		l.emitClosed(ctx, err)
+		l.emitClosed(err)
 		return
 	}
 	context.AfterFunc(ctx, connection.Close)
 	l.setConnection(connection)
 	l.emitAck(ack)
-	go l.readEvents(ctx)
-}
-
-// readEvents passes on every frame. An idle link continues on a new goroutine, because a handshake or a signature check
-// leaves a stack four times as large as the wait needs.
-func (l *Link) readEvents(ctx context.Context) {
-	for isIdle := false; !isIdle || l.connection.HasFrame(); {
-		waitingSince := time.Now()
-		frame, readErr := l.connection.ReadFrame()
-		isIdle = isIdle || time.Since(waitingSince) >= idleInterval
-		err := readErr
-		if err == nil {
-			err = l.handleFrame(frame)
-		}
-		if errors.Is(err, wire.ErrMalformedFrame) || errors.Is(err, wire.ErrInvalidSignature) {
-			l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
-		}
-		if readErr != nil {
-			l.emitClosed(ctx, readErr)
-			return
-		}
+	if l.reading.spareUntil = time.Now().Add(maxUnreadTime); !l.offerReading() {
+		go l.runReader()
 	}
-	l.connection.ReleaseBuffer()
-	go l.readEvents(ctx)
 }
 
-func (l *Link) emitClosed(ctx context.Context, cause error) {
+func (l *Link) emitClosed(cause error) {
 	l.cancel(cause)
-	event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
+	event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(l.lifetime)}
 	if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
 		event.Header, _ = l.config.Verifier.VerifyProof(closeError.HeadProof) // The relay's view of the publisher key may differ.
 		event.IsUnassigned = closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
@@ -108,6 +84,16 @@ func (l *Link) handleFrame(frame wire.Frame) error {
 		if receipt := l.config.AnswerProbe(nonce); receipt != nil {
 			l.sendControl(wire.TypeReceipt, receipt)
 		}
+	case wire.TypeBatch:
+		var following []byte
+		if l.config.TrustsChains {
+			following = l.connection.GetUnread()
+		}
+		header, err := l.reading.chain.VerifyBatch(frame, following, l.config.Verifier.VerifyFrame)
+		if err != nil {
+			return err
+		}
+		l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkFrame, Frame: frame, Header: header})
 	default:
 		event, err := decodeEvent(frame, l.config.Verifier)
 		if err != nil {

@@ -41,6 +41,10 @@ type Config struct {
 	// HandleEvent receives the events in order and one at a time. The link reads nothing while it blocks. The last
 	// event is always LinkClosed. An event's Frame is valid only during the call.
 	HandleEvent func(subscribercore.LinkEvent)
+	// HandleOffer, unless nil, is called when Borrow may succeed: after a failed one, and once after the handshake.
+	HandleOffer func()
+	// TrustsChains checks batches with a wire.Chain.
+	TrustsChains bool
 	// HandleRoute, unless nil, receives each Route frame without a check, in turn with HandleEvent.
 	HandleRoute func(wire.Frame)
 	// AnswerProbe returns the signed receipt for a probe, or nil to leave it unanswered. It is called in turn with HandleEvent.
@@ -50,20 +54,22 @@ type Config struct {
 // Link is one connection. Its methods do not block, and any goroutine may call them. It has no timeout for dials and
 // reads: a subscribercore.Link says when to close it.
 type Link struct {
-	config Config
-	cancel context.CancelCauseFunc
+	config   Config
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
 
 	mutex sync.Mutex
 	// connection is nil until the relay has accepted the subscription.
 	connection *relayclient.Connection
 	queue      []byte
 	isWriting  bool
+	reading    reading
 }
 
 // Open starts to dial, and returns at once. The link ends when ctx does.
 func Open(ctx context.Context, config Config) *Link {
 	ctx, cancel := context.WithCancelCause(ctx)
-	link := &Link{config: config, cancel: cancel}
+	link := &Link{config: config, lifetime: ctx, cancel: cancel, reading: reading{isRequested: true}}
 	go link.subscribe(ctx)
 	return link
 }
@@ -124,7 +130,7 @@ func (l *Link) startWriterLocked() {
 	l.isWriting = true
 	go func() {
 		for frames := l.takeQueue(); frames != nil; frames = l.takeQueue() {
-			if l.connection.WriteFrames(frames) != nil {
+			if l.connection.WriteWithoutTimeout(frames) != nil {
 				return // The reader gets the frames that the relay sent before it closed, and then the error.
 			}
 		}

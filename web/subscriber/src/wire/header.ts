@@ -115,17 +115,19 @@ export function decodeFields(frame: Frame): Header {
   }
   const view = createView(frame);
   const flags = view.getUint8(flagsOffset);
+  const [batchNumber, firstSequence] = [view.getUint32(batchNumberOffset), view.getBigUint64(firstSequenceOffset)];
+  const isChained = batchNumber > 1; // Two fields are then implied, and their bytes are the hash of the previous batch.
   const header: Header = {
     type,
     isOverlapping: (flags & overlappingFlag) !== 0,
     isProvisional: (flags & provisionalFlag) !== 0,
     stream: view.getUint32(streamOffset),
     runId: view.getBigUint64(runIdOffset),
-    batchNumber: view.getUint32(batchNumberOffset),
-    firstSequence: view.getBigUint64(firstSequenceOffset),
+    batchNumber,
+    firstSequence,
     messageCount: view.getUint16(messageCountOffset),
-    previous: view.getBigUint64(previousOffset),
-    uncertainBefore: view.getBigUint64(uncertaintyOffset),
+    previous: isChained ? firstSequence - 1n : view.getBigUint64(previousOffset),
+    uncertainBefore: isChained ? 0n : view.getBigUint64(uncertaintyOffset),
     publishedAtMicros: Number(view.getBigInt64(timeOffset)),
     keyId: view.getBigUint64(keyIdOffset),
     retainedAfter: view.getBigUint64(retainedOffset),
@@ -141,6 +143,5 @@ function isConsistent({ type, uncertainBefore, runId, batchNumber, firstSequence
   const index = getIndexInRun(firstSequence);
   if (generation < minGeneration || generation >= generationLimit || runId === 0n || (type === FrameType.Batch) !== messageCount > 0) return false;
   if (batchNumber === 0 || batchNumber > index || index - 1n + BigInt(messageCount) > maxRunLength) return false;
-  if (batchNumber === 1) return index === 1n && getGeneration(previous) < generation && uncertainBefore <= generation;
-  return previous === firstSequence - 1n && uncertainBefore === 0n;
+  return batchNumber > 1 || (index === 1n && getGeneration(previous) < generation && uncertainBefore <= generation);
 }
