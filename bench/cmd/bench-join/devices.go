@@ -95,7 +95,7 @@ func (g deviceGroup) joinStreams(ctx context.Context, devices *errgroup.Group, i
 		session := issuerclient.NewPool(dial).NewSession(source.IssuerAddress, source.ServiceKey, source.StreamName, identity.GenerateKey())
 		session.SetSource(strings.Fields(strings.ReplaceAll(source.FallbackAddresses, ",", " ")), 0)
 		_, err := session.RequestGrant(ctx, token)
-		for err != nil && retry.Sleep(ctx, max(time.Second, session.GetRetryDelay())) == nil {
+		for attempt := 0; err != nil && retry.Sleep(ctx, max(retry.GetDelay(attempt, time.Second/4, 5*time.Second), session.GetRetryDelay())) == nil; attempt++ { // As a subscription does.
 			_, err = session.RequestGrant(ctx, token)
 		}
 		return err

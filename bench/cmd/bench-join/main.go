@@ -35,6 +35,7 @@ const (
 type options struct {
 	Devices     int           `default:"100000" help:"Devices that join."`
 	Concurrency int           `default:"4000" help:"Devices that are joining at one time."`
+	Arrival     time.Duration `help:"Time within which the devices arrive, whatever the issuers answer. It replaces --concurrency."`
 	Watchlist   int           `default:"1" help:"Streams to which each device subscribes."`
 	Until       string        `default:"message" enum:"message,relay,grant" help:"What ends a join: the latest message, the acceptance by a relay, or the grant. The last two spare the machine most of a device's work."`
 	Issuers     int           `default:"1" help:"Sponsor daemons."`
@@ -94,6 +95,9 @@ func (o *options) runNetwork(ctx context.Context, cores ledgercluster.Cores) err
 	go o.publishMessages(ctx, source)
 
 	paced := &wave{options: o, network: running, config: config, name: "paced"}
+	if o.Arrival > 0 {
+		paced.arrivalRate = float64(o.Devices) / o.Arrival.Seconds()
+	}
 	defer paced.stopProcesses()
 	peakRate, err := paced.measureJoins(ctx)
 	if err != nil {

@@ -40,11 +40,12 @@ func (w *wave) measureJoins(ctx context.Context) (float64, error) {
 		return 0, err
 	}
 	survivors, killed := w.network.Issuers, []*supervisor.Process(nil)
-	if w.arrivalRate > 0 {
+	if w.firstIndex > 0 {
 		killed, survivors = survivors[:w.KillIssuers], survivors[w.KillIssuers:]
 	}
 	before := ledgercluster.SumUsage(survivors)
 	var peakBytes int
+	var halfTime time.Duration
 	for joinedCount := 0; joinedCount < w.Devices; joinedCount = w.countJoins() {
 		if err := retry.Sleep(ctx, pollInterval); err != nil {
 			return 0, fmt.Errorf("%d of %d devices joined: %w", joinedCount, w.Devices, err)
@@ -55,11 +56,14 @@ func (w *wave) measureJoins(ctx context.Context) (float64, error) {
 		for ; len(killed) > 0 && joinedCount >= w.Devices/4; killed = killed[1:] {
 			killed[0].Kill()
 		}
+		if joinedCount < w.Devices/2 {
+			halfTime = time.Since(startAt)
+		}
 		peakBytes = max(peakBytes, ledgercluster.SumUsage(survivors).ResidentBytes)
 	}
 	elapsed, deviceCount := time.Since(startAt), time.Duration(w.Devices)
-	fmt.Printf("%s: %d devices joined in %.1f s, %.0f a second; CPU per device: issuers %d µs, device %d µs; largest issuer %d MiB\n",
-		w.name, w.Devices, elapsed.Seconds(), float64(w.Devices)/elapsed.Seconds(),
+	fmt.Printf("%s: %d devices joined in %.1f s, half in %.1f s, %.0f a second; CPU per device: issuers %d µs, device %d µs; largest issuer %d MiB\n",
+		w.name, w.Devices, elapsed.Seconds(), halfTime.Seconds(), float64(w.Devices)/elapsed.Seconds(),
 		((ledgercluster.SumUsage(survivors).CPUTime - before.CPUTime) / deviceCount).Microseconds(),
 		(ledgercluster.SumUsage(w.processes).CPUTime / deviceCount).Microseconds(), peakBytes>>20)
 	return float64(w.Devices) / elapsed.Seconds(), nil

@@ -29,6 +29,8 @@ const (
 	relayStake      = 100_000
 	startTimeout    = 2 * time.Minute
 	pollInterval    = 50 * time.Millisecond
+	// issuerHost has no other listeners, so that bench/cmd/bench-join/limit-link can select the issuers' packets.
+	issuerHost = "127.0.78.1"
 )
 
 // Config configures a Network.
@@ -147,7 +149,10 @@ func (n *Network) startSponsor(ctx context.Context, owner identity.PrivateKey) e
 	if err != nil {
 		return err
 	}
-	n.issuerAddresses = addresses[1:]
+	for _, address := range addresses[1:] {
+		_, port, _ := net.SplitHostPort(address)
+		n.issuerAddresses = append(n.issuerAddresses, net.JoinHostPort(issuerHost, port))
+	}
 	for index, cores := range issuerCores {
 		started, err := n.startDaemon(sponsorRole, fmt.Sprint("sponsor", index), n.ServiceKey, []string{n.issuerAddresses[index], addresses[0]}, cores)
 		if err != nil {
