@@ -27,6 +27,8 @@ const (
 	// intervalSampleCount is the number of rounds over which Queue.interval is the median. The few rounds that accept a burst
 	// take hundreds of times as long as the later ones, and a mean would keep its refused callers from an idle server.
 	intervalSampleCount = 128
+	// arrivalsPerAdmission is the number of callers that a server can queue or refuse in the time for which it serves one.
+	arrivalsPerAdmission = 10
 )
 
 // BusyError is a refusal after which the caller should wait for RetryDelay.
@@ -88,13 +90,13 @@ type Queue struct {
 	waiters list.List
 	sources map[Source]*sourceState
 	retries retrySchedule
-	// interval is the time between two of the queue's admissions while its callers wait. samples is a ring buffer of its
-	// values in single rounds, which starts with zeros.
-	interval        time.Duration
-	samples         [intervalSampleCount]time.Duration
-	nextSampleIndex int
-	// roundCount is the number of its admissions in the latest round.
-	roundCount int
+	// interval is the time between two of the queue's admissions while its callers wait and no others arrive. samples is a
+	// ring buffer of the latest of sampleCount values in single rounds.
+	interval    time.Duration
+	samples     [intervalSampleCount]time.Duration
+	sampleCount int
+	// roundCount is the number of its admissions in the latest round, and arrivalCount that of its new callers.
+	roundCount, arrivalCount int
 }
 
 type sourceState struct {
@@ -126,10 +128,11 @@ func (w *waiter) isAdmitted() bool {
 // retrySchedule spreads the refused callers over the time that serving them takes.
 type retrySchedule struct{ lastRetryAt time.Time }
 
-// scheduleRetry assumes 1.5 times the measured rate, because the refusals themselves lower that. An early retry only waits in the queue.
-func (s *retrySchedule) scheduleRetry(interval time.Duration) *BusyError {
+// scheduleRetry starts when half of the waiters have left. The other half then keeps the server busy if interval is too long,
+// and the free entries take the early callers if it is too short.
+func (s *retrySchedule) scheduleRetry(interval time.Duration, waiterCount int) *BusyError {
 	now := time.Now()
-	delay := min(max(s.lastRetryAt.Sub(now)+interval*2/3, minRetryDelay), MaxRetryDelay)
+	delay := min(max(s.lastRetryAt.Sub(now)+interval, time.Duration(waiterCount/2)*interval, minRetryDelay), MaxRetryDelay)
 	s.lastRetryAt = now.Add(delay)
 	if delay == MaxRetryDelay { // Equal delays would make the rest of a burst return as one.
 		delay -= rand.N(MaxRetryDelay / 2)
@@ -161,14 +164,14 @@ func (q *Queue) addWaiter(source Source, interrupt func()) (*waiter, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	freeLength, state := q.limits.MaxLength-q.waiters.Len(), q.sources[source]
-	switch {
+	switch q.arrivalCount++; {
 	case g.freeCount > 0:
 		g.freeCount--
 		return nil, nil
 	case freeLength <= 0:
-		return nil, q.retries.scheduleRetry(q.interval)
+		return nil, q.retries.scheduleRetry(q.interval, q.waiters.Len())
 	case state != nil && source.isLimited() && state.waiterCount*sourceShareDivisor >= freeLength:
-		return nil, state.retries.scheduleRetry(q.interval * time.Duration(q.waiters.Len()) / time.Duration(state.waiterCount))
+		return nil, state.retries.scheduleRetry(q.interval*time.Duration(q.waiters.Len())/time.Duration(state.waiterCount), state.waiterCount)
 	case state == nil:
 		state = new(sourceState)
 		q.sources[source] = state
@@ -201,7 +204,7 @@ func (q *Queue) endWait(waiting *waiter, departure error) error {
 	defer q.gate.mutex.Unlock()
 	if waiting.element != nil {
 		if q.removeWaiterLocked(waiting); departure == nil {
-			return q.retries.scheduleRetry(q.interval)
+			return q.retries.scheduleRetry(q.interval, q.waiters.Len())
 		}
 	}
 	return departure
@@ -238,10 +241,12 @@ func (q *Queue) admitTurnLocked() int {
 }
 
 func (q *Queue) recordIntervalLocked(sample time.Duration) {
-	q.samples[q.nextSampleIndex], q.nextSampleIndex = sample, (q.nextSampleIndex+1)%intervalSampleCount
-	sorted := q.samples
-	slices.Sort(sorted[:])
-	q.interval = sorted[intervalSampleCount/2]
+	q.samples[q.sampleCount%intervalSampleCount] = sample
+	q.sampleCount++
+	samples := q.samples
+	sorted := samples[:min(q.sampleCount, intervalSampleCount)]
+	slices.Sort(sorted)
+	q.interval = sorted[len(sorted)/2]
 }
 
 func (g *Gate) dispatchRounds() {
@@ -253,9 +258,9 @@ func (g *Gate) dispatchRounds() {
 		g.mutex.Lock()
 		for _, queue := range g.queues {
 			if queue.roundCount > 0 && queue.waiters.Len() > 0 {
-				queue.recordIntervalLocked(duration / time.Duration(queue.roundCount))
+				queue.recordIntervalLocked(duration * arrivalsPerAdmission / time.Duration(queue.roundCount*arrivalsPerAdmission+queue.arrivalCount))
 			}
-			queue.roundCount = 0
+			queue.roundCount, queue.arrivalCount = 0, 0
 		}
 		if admittedCount := g.admitRoundLocked(); admittedCount < roundSize {
 			g.freeCount, g.isDispatching = roundSize-admittedCount, false
