@@ -180,27 +180,24 @@ func (d *daemon) runServices(ctx context.Context) error {
 	pinnedTLS := transport.NewServerConfig(tls.Certificate{})
 	pinnedTLS.Certificates, pinnedTLS.CurvePreferences = nil, append(pinnedTLS.CurvePreferences, issuerclient.SubscriberCurve)
 	pinnedTLS.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.certificate.Load(), nil }
-	startServer := func(listener net.Listener, handler http.Handler, tlsConfig *tls.Config, maxConnections int, selectQueue func([]string) *overload.Queue) {
+	startServer := func(listener net.Listener, handler http.Handler, tlsConfig *tls.Config, maxConnections int) {
 		if d.config.WrapHandler != nil {
 			handler = d.config.WrapHandler(handler)
 		}
 		server := transport.HTTPServer{Handler: d.answerProbes(handler), TLS: tlsConfig, MaxConnections: maxConnections, Logger: d.config.Logger}
-		if tlsConfig != nil && selectQueue != nil {
-			server.AdmitConnection = overload.AdmitHandshakes(selectQueue)
-		}
 		d.gate.WatchListener(listener)
 		group.Go(func() error { return server.Serve(ctx, listener) })
 	}
 	if d.issuer != nil {
 		server := d.issuer.NewServer(d.gate)
 		group.Go(func() error { d.issuer.Run(ctx); return nil })
-		startServer(d.config.IssuerListener, server.Handler, pinnedTLS, issuer.MaxConnections, server.SelectHandshakeQueue)
+		startServer(d.config.IssuerListener, server.Handler, server.LimitHandshakes(pinnedTLS), issuer.MaxConnections)
 		if d.config.BrowserListener != nil {
 			// Any origin may call: access rests on the token in the request body, never on cookies.
 			anyOrigin := cors.New(cors.Options{
 				AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, ExposedHeaders: []string{overload.RetryHeader}, MaxAge: 7200,
 			})
-			startServer(d.config.BrowserListener, anyOrigin.Handler(server.Handler), d.config.BrowserTLS, issuer.MaxConnections, server.SelectHandshakeQueue)
+			startServer(d.config.BrowserListener, anyOrigin.Handler(server.Handler), server.LimitHandshakes(d.config.BrowserTLS), issuer.MaxConnections)
 		}
 	}
 	if d.routeChecker != nil {
@@ -208,7 +205,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	}
 	if d.sentinel != nil {
 		group.Go(func() error { d.sentinel.Run(ctx); return nil })
-		startServer(d.config.SentinelListener, d.sentinel.NewHandler(), pinnedTLS, auditnode.MaxSentinelConnections, nil)
+		startServer(d.config.SentinelListener, d.sentinel.NewHandler(), pinnedTLS, auditnode.MaxSentinelConnections)
 	}
 	conflicts := newConflictGauge(d.config.Metrics)
 	group.Go(func() error { return d.checkReplicas(ctx, conflicts) })

@@ -23,40 +23,16 @@ func LimitHandshakes(config *tls.Config, selectQueue func(*tls.ClientHelloInfo) 
 	}
 	limited := config.Clone()
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		hasWaited, err := selectQueue(hello).waitForHandshakeTurn(hello.Conn, hello.SupportedProtos)
-		if err != nil {
-			_ = hello.Conn.Close() // It saves the TLS alert.
+		if err := selectQueue(hello).waitForHandshakeTurn(hello); err != nil || config.GetConfigForClient == nil {
 			return nil, err
-		}
-		if hasWaited {
-			timeout := time.AfterFunc(handshakeTimeout, func() { _ = hello.Conn.Close() })
-			context.AfterFunc(hello.Context(), func() { timeout.Stop() })
-		}
-		if config.GetConfigForClient == nil {
-			return nil, nil
 		}
 		return config.GetConfigForClient(hello)
 	}
 	return limited
 }
 
-// AdmitHandshakes returns a transport.HTTPServer.AdmitConnection that does what LimitHandshakes does, before crypto/tls and net/http
-// see the connection. That halves the cost of a wait or a refusal. selectQueue gets the client's ALPN names.
-func AdmitHandshakes(selectQueue func(protocolNames []string) *Queue) func(net.Conn) ([]byte, error) {
-	return func(socket net.Conn) ([]byte, error) {
-		_ = socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) // A closed socket fails the read too. net/http sets the next deadline.
-		record, err := readFirstRecord(socket)
-		if err == nil {
-			names := listProtocolNames(record)
-			_, err = selectQueue(names).waitForHandshakeTurn(socket, names)
-		}
-		return record, err
-	}
-}
-
-// waitForHandshakeTurn clears the socket's deadlines if it has to wait. After an error the caller must close the socket.
-func (q *Queue) waitForHandshakeTurn(socket net.Conn, protocolNames []string) (hasWaited bool, err error) {
-	readsNotices := slices.Contains(protocolNames, NoticeProtocolName)
+func (q *Queue) waitForHandshakeTurn(hello *tls.ClientHelloInfo) error {
+	socket, readsNotices := hello.Conn, slices.Contains(hello.SupportedProtos, NoticeProtocolName)
 	waiting, err := q.addWaiter(NewAddressSource(socket.RemoteAddr().String()), func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) })
 	if waiting != nil {
 		_ = socket.SetWriteDeadline(time.Time{}) // A closed socket fails the read too.
@@ -70,15 +46,20 @@ func (q *Queue) waitForHandshakeTurn(socket net.Conn, protocolNames []string) (h
 			err = watchSocket(socket, waiting, giveUpAt)
 		}
 		err = errors.Join(q.endWait(waiting, err), socket.SetReadDeadline(time.Time{}))
+		timeout := time.AfterFunc(handshakeTimeout, func() { _ = socket.Close() })
+		context.AfterFunc(hello.Context(), func() { timeout.Stop() })
 	}
 	if busy, isBusy := errors.AsType[*BusyError](err); isBusy && readsNotices {
 		transport.DelayWritesUntilClose(socket)
 		writeNotice(socket, noticeBusy, busy.RetryDelay)
 	}
-	return waiting != nil, err
+	if err != nil {
+		_ = socket.Close() // It saves the TLS alert.
+	}
+	return err
 }
 
-// handshakeTimeout bounds the parts of a handshake before and after its wait.
+// handshakeTimeout bounds the rest of a handshake after a wait, which clears the socket's deadline.
 const handshakeTimeout = 10 * time.Second
 
 var errClientLeft = errors.New("the client disconnected, or sent data, before the ServerHello")

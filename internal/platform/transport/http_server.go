@@ -28,10 +28,7 @@ type HTTPServer struct {
 	// MaxConnections bounds the open connections. A further one displaces the least recently used, so that idle
 	// connections keep nobody out.
 	MaxConnections int
-	// AdmitConnection, when set, gets each connection on its own goroutine before TLS and HTTP allocate anything for it. It
-	// returns the bytes that it has read, or an error that closes the connection.
-	AdmitConnection func(net.Conn) (prefix []byte, err error)
-	Logger          *slog.Logger
+	Logger         *slog.Logger
 }
 
 type callerContextKey struct{}
@@ -47,17 +44,18 @@ func GetCallerKey(ctx context.Context) (identity.PublicKey, error) {
 
 // Serve closes listener and returns nil when ctx ends.
 func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
-	defer func() { _ = listener.Close() }()
-	connections, err := lru.NewWithEvict(s.MaxConnections, func(socket net.Conn, _ struct{}) { _ = socket.Close() })
+	defer listener.Close()
+	connections, err := lru.NewWithEvict(s.MaxConnections, func(connection net.Conn, _ struct{}) {
+		if secured, isTLS := connection.(*tls.Conn); isTLS {
+			connection = secured.NetConn() // A TLS alert could block.
+		}
+		_ = connection.Close()
+	})
 	if err != nil {
 		return fmt.Errorf("MaxConnections is %d: %w", s.MaxConnections, err)
 	}
-	defer connections.Purge()
 	server := &http.Server{
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if secured, isTLS := connection.(*tls.Conn); isTLS {
-				connection = secured.NetConn() // A TLS alert could block.
-			}
 			switch state {
 			case http.StateNew:
 				connections.Add(connection, struct{}{})
@@ -81,14 +79,11 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer server.Close() // The call below makes Serve return before it has closed the connections.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if listener = (DirectListener{listener}); s.AdmitConnection != nil {
-		listener = newAdmittingListener(listener, s.AdmitConnection, connections)
-	}
 	if s.TLS == nil {
-		err = server.Serve(listener)
+		err = server.Serve(DirectListener{listener})
 	} else {
 		server.TLSConfig.DynamicRecordSizingDisabled = true // A response is written at once, so small records gain nothing.
-		err = server.ServeTLS(listener, "", "")
+		err = server.ServeTLS(DirectListener{listener}, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"crypto/tls"
 	"net/http"
 	"slices"
 	"time"
@@ -52,17 +53,19 @@ func (i *Issuer) NewServer(gate *overload.Gate) *Server {
 	return s
 }
 
-// SelectHandshakeQueue takes the ALPN names of a client, for overload.AdmitHandshakes.
-func (s *Server) SelectHandshakeQueue(names []string) *overload.Queue {
-	switch {
-	case slices.Contains(names, issuerclient.ClientKeyProtocolName):
-		return s.keyHandshakes
-	case len(names) > 0 && s.issuer.planner.IsRenewalPass(names[0], s.issuer.getTime()):
-		return s.renewals
-	case slices.Contains(names, overload.NoticeProtocolName):
-		return s.joinHandshakes
-	}
-	return s.silentHandshakes
+// LimitHandshakes returns the configuration for a listener of the server.
+func (s *Server) LimitHandshakes(config *tls.Config) *tls.Config {
+	return overload.LimitHandshakes(config, func(hello *tls.ClientHelloInfo) *overload.Queue {
+		switch names := hello.SupportedProtos; {
+		case slices.Contains(names, issuerclient.ClientKeyProtocolName):
+			return s.keyHandshakes
+		case len(names) > 0 && s.issuer.planner.IsRenewalPass(names[0], s.issuer.getTime()):
+			return s.renewals
+		case slices.Contains(names, overload.NoticeProtocolName):
+			return s.joinHandshakes
+		}
+		return s.silentHandshakes
+	})
 }
 
 func (s *Server) selectRequestQueue(request *http.Request) (*overload.Queue, overload.Source) {
