@@ -2,6 +2,7 @@ package audience
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
@@ -15,30 +16,57 @@ import (
 // Claims are shares of a relay's peak load, so a released subscription uses up the limit too, and a brief one as many as would
 // fill an epoch. One that an earlier tick counted does so once more after its expiry, because it can be part of a peak since.
 func (c *Counter) weighBilledSubscriptions(now protocol.Timestamp) {
-	type accountLimit struct{ limit, subscriptionCount float64 }
-	accounts := map[AccountID]accountLimit{}
+	c.mutex.Lock()
+	uses := make([]limitUse, 0, c.subscriptionCount)
+	c.mutex.Unlock()
 	c.visitAudiences(func(_ protocol.StreamID, a *streamAudience) {
 		for _, held := range a.subscriptions {
 			if held.usesLimit = held.isBilled() && (held.expiresAt > now || held.billedWeight > 0); held.usesLimit {
-				known, count := accounts[held.account], c.limits.CountedDuration/rules.WindowEpochs/max(held.accessDuration, ticket.MinLifetime)
-				accounts[held.account] = accountLimit{max(known.limit, held.withholdingLimit), known.subscriptionCount + float64(max(1, count))}
+				count := c.limits.CountedDuration / rules.WindowEpochs / max(held.accessDuration, ticket.MinLifetime)
+				uses = append(uses, limitUse{held: held, account: held.account, limit: held.withholdingLimit, count: float64(max(1, count)), weight: held.billedWeight})
 			}
 		}
 	})
-	limitsPerSubscription, fullLimit := make([]float64, 0, len(accounts)), 0.0
-	for _, known := range accounts {
-		limitsPerSubscription = append(limitsPerSubscription, known.limit/known.subscriptionCount)
+	if len(uses) == 0 {
+		return
 	}
-	if len(limitsPerSubscription) > 0 {
-		fullLimit = weighting.FindMedian(limitsPerSubscription) / 2
-	}
-	c.visitAudiences(func(_ protocol.StreamID, a *streamAudience) {
-		for _, held := range a.subscriptions {
-			if known := accounts[held.account]; held.usesLimit {
-				held.billedWeight = min(1, known.limit/known.subscriptionCount/fullLimit)
+	fullLimit := weighting.FindMedian(divideLimits(uses)) / 2
+	for part := range slices.Chunk(uses, maxLockedUses) {
+		c.mutex.Lock()
+		for _, use := range part {
+			if weight := min(1, use.limit/fullLimit); weight != use.weight {
+				use.held.billedWeight = weight
 			}
 		}
-	})
+		c.mutex.Unlock()
+	}
+}
+
+// maxLockedUses bounds the time for which weighBilledSubscriptions delays a ticket event.
+const maxLockedUses = 4096
+
+// limitUse copies what weighBilledSubscriptions needs of held, because each access to one of millions is a cache miss.
+type limitUse struct {
+	held                 *subscription
+	account              AccountID
+	limit, count, weight float64
+}
+
+// divideLimits sets each limit to its account's limit for one subscription, and returns that once for each account.
+func divideLimits(uses []limitUse) []float64 {
+	slices.SortFunc(uses, func(left, right limitUse) int { return cmp.Compare(left.account, right.account) })
+	limits := make([]float64, 0, len(uses))
+	for start, end := 0, 0; start < len(uses); start = end {
+		var limit, count float64
+		for ; end < len(uses) && uses[end].account == uses[start].account; end++ {
+			limit, count = max(limit, uses[end].limit), count+uses[end].count
+		}
+		for index := start; index < end; index++ {
+			uses[index].limit = limit / count
+		}
+		limits = append(limits, limit/count)
+	}
+	return limits
 }
 
 // recordBilledWeights keeps the mean of the weights that the ticks of epoch have counted, because its receipts arrive when

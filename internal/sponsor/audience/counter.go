@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -134,8 +132,7 @@ func (c *Counter) countGrantLocked(route *apiv1.StreamRoute, subscriber identity
 		return 0 // A relay sees its subscribers' keys, and could otherwise void their right to withhold with a free account.
 	}
 	if a.accounts[seen.account] == nil {
-		burst := startsPerSubscription * c.limits.MaxAccountSubscriptions
-		a.accounts[seen.account] = &account{starts: rate.NewLimiter(rate.Limit(float64(burst)/c.limits.CountedDuration.Seconds()), burst)}
+		a.accounts[seen.account] = new(account)
 	}
 	if previous != nil {
 		seen.followTicket(previous, held)
@@ -145,7 +142,7 @@ func (c *Counter) countGrantLocked(route *apiv1.StreamRoute, subscriber identity
 	if held != nil && held.account == seen.account {
 		seen.inheritState(held)
 	} else if held != nil || previous == nil || seen.coveredSince > 0 { // An earlier counter has charged the others.
-		holder.starts.ReserveN(seen.seenAt.Time(), 1) // It goes into debt if it must, because the ticket is already signed.
+		holder.startsPaidAt = max(holder.startsPaidAt, seen.seenAt.Time().UnixNano()) + int64(c.getStartInterval()) // It may pass the limit: the ticket is signed.
 	}
 	if held != nil { // The time that the key has claimed is gone, whichever account it has.
 		seen.claims = held.claims
@@ -197,9 +194,14 @@ func (s *subscription) inheritState(held *subscription) {
 	}
 }
 
+// getStartInterval returns the time in which an account earns one new subscription of a stream. It can save those of Limits.CountedDuration.
+func (c *Counter) getStartInterval() time.Duration {
+	return c.limits.CountedDuration / time.Duration(startsPerSubscription*c.limits.MaxAccountSubscriptions)
+}
+
 // getBlockEnd returns 0 if holder may start another subscription.
 func (c *Counter) getBlockEnd(holder *account, now protocol.Timestamp) protocol.Timestamp {
-	delay := time.Duration((1 - holder.starts.TokensAt(now.Time())) / float64(holder.starts.Limit()) * float64(time.Second))
+	delay := time.Duration(holder.startsPaidAt-now.Time().UnixNano()) + c.getStartInterval() - c.limits.CountedDuration
 	if holder.heldCount >= heldPerSubscription*c.limits.MaxAccountSubscriptions {
 		delay = max(delay, c.limits.CountedDuration) // By then one has expired, or a renewal has extended the block.
 	}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -18,7 +16,8 @@ import (
 type account struct {
 	// subscriptions holds the unreleased ones, least recently renewed first.
 	subscriptions []*subscription
-	starts        *rate.Limiter
+	// startsPaidAt is when the account's limit of new subscriptions has recovered from those so far, in Unix nanoseconds.
+	startsPaidAt int64
 	// heldCount includes the released ones, whose tickets stay valid.
 	heldCount int
 }
@@ -157,7 +156,7 @@ func (a *streamAudience) removeExpired(now protocol.Timestamp, payPerEpoch uint6
 		a.coveredPercent = max(a.coveredPercent, reportedPercent)
 	}
 	maps.DeleteFunc(a.accounts, func(_ AccountID, holder *account) bool {
-		return holder.heldCount == 0 && holder.starts.TokensAt(now.Time()) >= float64(holder.starts.Burst())
+		return holder.heldCount == 0 && holder.startsPaidAt <= now.Time().UnixNano()
 	})
 }
 
