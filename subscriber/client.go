@@ -31,7 +31,7 @@ const (
 
 // Config holds a Client's options. The zero value is valid.
 type Config struct {
-	// Dial opens every connection. The default is net.Dialer.
+	// Dial opens every connection. The default is net.Dialer. It is asked for "udp" to reach an issuer, and may refuse that.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Now has no effect: a subscription takes the time from the issuer, and advances it on the monotonic clock.
 	Now func() time.Time

@@ -49,7 +49,7 @@ services:
       STREAMJURY_DATA_DIRECTORY: /var/lib/streamjury/sponsor/data
       STREAMJURY_ISSUER_LISTEN_ADDRESS: 0.0.0.0:7300
       STREAMJURY_SENTINEL_LISTEN_ADDRESS: 0.0.0.0:7301
-    ports: ["7300:7300", "7301:7301"]
+    ports: ["7300:7300", "7300:7300/udp", "7301:7301"]
     configs: [*genesis]
     secrets: [service.key, token.secret]
     volumes: [sponsor:/var/lib/streamjury/sponsor]

@@ -19,6 +19,7 @@ spec:
   selector: {app.kubernetes.io/name: streamjury, app.kubernetes.io/component: sponsor}
   ports:
     - {name: issuer, port: 7300, targetPort: issuer}
+    - {name: issuer-udp, port: 7300, targetPort: issuer-udp, protocol: UDP}
     - {name: sentinel, port: 7301, targetPort: sentinel}
 ---
 apiVersion: apps/v1
@@ -59,6 +60,7 @@ spec:
             - {name: STREAMJURY_LOG_FORMAT, value: "json"}
           ports:
             - {name: issuer, containerPort: 7300}
+            - {name: issuer-udp, containerPort: 7300, protocol: UDP}
             - {name: sentinel, containerPort: 7301}
             - {name: monitor, containerPort: 9400}
           readinessProbe:

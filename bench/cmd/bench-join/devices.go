@@ -35,6 +35,7 @@ type deviceGroup struct {
 	// ArrivalRate, unless it is 0, replaces Concurrency.
 	ArrivalRate float64
 	Until       string
+	UsesOnlyTLS bool
 	PathPrefix  string
 }
 
@@ -87,9 +88,15 @@ func (g deviceGroup) runDevices() (err error) {
 
 // joinStreams gives the device its own loopback address, and passes its readers and any failure to devices.
 func (g deviceGroup) joinStreams(ctx context.Context, devices *errgroup.Group, index int, token string) error {
-	dialer := transport.NewDialer()
-	dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(1+index>>16), byte(index>>8), byte(index))}
-	dial := transport.OverlapDials(dialer.DialContext)
+	dial := transport.OverlapDials(func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialer, host := transport.NewDialer(), net.IPv4(127, byte(1+index>>16), byte(index>>8), byte(index))
+		if dialer.LocalAddr = (&net.TCPAddr{IP: host}); network == "udp" {
+			if dialer.LocalAddr = (&net.UDPAddr{IP: host}); g.UsesOnlyTLS {
+				return nil, errors.ErrUnsupported
+			}
+		}
+		return dialer.DialContext(ctx, network, address)
+	})
 	if g.Until == "grant" {
 		source := g.Sources[0]
 		session := issuerclient.NewPool(dial).NewSession(source.IssuerAddress, source.ServiceKey, source.StreamName, identity.GenerateKey())

@@ -38,6 +38,7 @@ type options struct {
 	Arrival     time.Duration `help:"Time within which the devices arrive, whatever the issuers answer. It replaces --concurrency."`
 	Watchlist   int           `default:"1" help:"Streams to which each device subscribes."`
 	Until       string        `default:"message" enum:"message,relay,grant" help:"What ends a join: the latest message, the acceptance by a relay, or the grant. The last two spare the machine most of a device's work."`
+	OnlyTLS     bool          `name:"only-tls" help:"Devices send no datagrams, as behind a proxy."`
 	Issuers     int           `default:"1" help:"Sponsor daemons."`
 	IssuerCores int           `default:"4" help:"Cores of each sponsor daemon. Devices, relays and the ledger share the others."`
 	Overload    float64       `help:"After those devices, as many again arrive at this multiple of their rate, whatever the issuers answer."`

@@ -45,7 +45,7 @@ func (w *wave) measureJoins(ctx context.Context) (float64, error) {
 	}
 	before := ledgercluster.SumUsage(survivors)
 	var peakBytes int
-	var halfTime time.Duration
+	var halfTime, mostTime time.Duration
 	for joinedCount := 0; joinedCount < w.Devices; joinedCount = w.countJoins() {
 		if err := retry.Sleep(ctx, pollInterval); err != nil {
 			return 0, fmt.Errorf("%d of %d devices joined: %w", joinedCount, w.Devices, err)
@@ -59,11 +59,14 @@ func (w *wave) measureJoins(ctx context.Context) (float64, error) {
 		if joinedCount < w.Devices/2 {
 			halfTime = time.Since(startAt)
 		}
+		if joinedCount < w.Devices*99/100 {
+			mostTime = time.Since(startAt)
+		}
 		peakBytes = max(peakBytes, ledgercluster.SumUsage(survivors).ResidentBytes)
 	}
 	elapsed, deviceCount := time.Since(startAt), time.Duration(w.Devices)
-	fmt.Printf("%s: %d devices joined in %.1f s, half in %.1f s, %.0f a second; CPU per device: issuers %d µs, device %d µs; largest issuer %d MiB\n",
-		w.name, w.Devices, elapsed.Seconds(), halfTime.Seconds(), float64(w.Devices)/elapsed.Seconds(),
+	fmt.Printf("%s: %d devices joined in %.1f s, half in %.1f s, 99%% in %.1f s, %.0f a second; CPU per device: issuers %d µs, device %d µs; largest issuer %d MiB\n",
+		w.name, w.Devices, elapsed.Seconds(), halfTime.Seconds(), mostTime.Seconds(), float64(w.Devices)/elapsed.Seconds(),
 		((ledgercluster.SumUsage(survivors).CPUTime - before.CPUTime) / deviceCount).Microseconds(),
 		(ledgercluster.SumUsage(w.processes).CPUTime / deviceCount).Microseconds(), peakBytes>>20)
 	return float64(w.Devices) / elapsed.Seconds(), nil
@@ -73,7 +76,7 @@ func (w *wave) startProcesses(startAt time.Time) error {
 	processCount := w.countProcesses()
 	for index := range processCount {
 		group := deviceGroup{
-			TokenSecret: w.config.TokenSecret, Until: w.Until, StartAt: startAt, Concurrency: max(1, w.Concurrency/processCount), ArrivalRate: w.arrivalRate / float64(processCount),
+			TokenSecret: w.config.TokenSecret, Until: w.Until, UsesOnlyTLS: w.OnlyTLS, StartAt: startAt, Concurrency: max(1, w.Concurrency/processCount), ArrivalRate: w.arrivalRate / float64(processCount),
 			FirstIndex: w.firstIndex + index*w.Devices/processCount, EndIndex: w.firstIndex + (index+1)*w.Devices/processCount,
 			PathPrefix: filepath.Join(w.config.Directory, fmt.Sprint(w.name, index)),
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit/auditnode"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/platform/datagram"
 	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -40,7 +41,7 @@ type Config struct {
 	// DataDirectory keeps the view of the ledger, so that tickets are issued after a restart with the ledger down.
 	DataDirectory string
 
-	// IssuerListener accepts the connections to the sponsor's issuer_addresses[IssuerIndex].
+	// IssuerListener accepts the connections to the sponsor's issuer_addresses[IssuerIndex]. The daemon also opens its UDP port.
 	IssuerListener net.Listener
 	IssuerIndex    int
 	// SentinelIndex is the index of SentinelListener in the sponsor's sentinel_addresses.
@@ -192,6 +193,11 @@ func (d *daemon) runServices(ctx context.Context) error {
 		server := d.issuer.NewServer(d.gate)
 		group.Go(func() error { d.issuer.Run(ctx); return nil })
 		startServer(d.config.IssuerListener, server.Handler, server.LimitHandshakes(pinnedTLS), issuer.MaxConnections)
+		if socket, err := datagram.Listen(d.config.IssuerListener.Addr().String()); err != nil {
+			d.config.Logger.Warn("the issuer serves no datagrams, so a join costs it twice as much", "error", err)
+		} else {
+			group.Go(func() error { return server.Datagrams.Serve(ctx, socket) })
+		}
 		if d.config.BrowserListener != nil {
 			// Any origin may call: access rests on the token in the request body, never on cookies.
 			anyOrigin := cors.New(cors.Options{

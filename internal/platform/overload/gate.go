@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -158,12 +159,47 @@ func (q *Queue) WaitForTurn(ctx context.Context, source Source) error {
 	return q.awaitAdmission(ctx, waiting)
 }
 
+// RunInTurn calls task on a new goroutine: with nil when the caller may start, or with its refusal. The caller waits without a
+// goroutine or a timer, so it is refused at once if the wait would be too long, or else when it reaches the front too late.
+func (q *Queue) RunInTurn(source Source, task func(*BusyError)) {
+	giveUpAt := time.Now().Add(q.limits.MaxWait)
+	waiting, refusal := q.addWaiterWithin(q.limits.MaxWait, source, func() {
+		var refusal *BusyError
+		if time.Now().After(giveUpAt) {
+			refusal = q.retries.scheduleRetry(q.interval, q.waiters.Len())
+		}
+		go task(refusal)
+	})
+	if waiting == nil {
+		go task(refusal)
+	}
+}
+
+// GetExpectedWait returns the time for which a new caller would wait.
+func (q *Queue) GetExpectedWait() time.Duration {
+	q.gate.mutex.Lock()
+	defer q.gate.mutex.Unlock()
+	return q.getExpectedWaitLocked()
+}
+
+func (q *Queue) getExpectedWaitLocked() time.Duration {
+	return time.Duration(q.waiters.Len()) * q.interval
+}
+
 // addWaiter returns neither result if the caller may start at once.
 func (q *Queue) addWaiter(source Source, interrupt func()) (*waiter, error) {
+	waiting, refusal := q.addWaiterWithin(math.MaxInt64, source, interrupt)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return waiting, nil
+}
+
+func (q *Queue) addWaiterWithin(maxExpectedWait time.Duration, source Source, interrupt func()) (*waiter, *BusyError) {
 	g := q.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	freeLength, state := q.limits.MaxLength-q.waiters.Len(), q.sources[source]
+	freeLength, state := min(q.limits.MaxLength, int(maxExpectedWait/max(1, q.interval)))-q.waiters.Len(), q.sources[source]
 	switch q.arrivalCount++; {
 	case g.freeCount > 0:
 		g.freeCount--
@@ -177,7 +213,7 @@ func (q *Queue) addWaiter(source Source, interrupt func()) (*waiter, error) {
 		q.sources[source] = state
 	}
 	state.waiterCount++
-	added := &waiter{source: source, interrupt: interrupt, admitted: make(chan struct{}), expectedWait: time.Duration(q.waiters.Len()) * q.interval}
+	added := &waiter{source: source, interrupt: interrupt, admitted: make(chan struct{}), expectedWait: q.getExpectedWaitLocked()}
 	added.element = q.waiters.PushBack(added)
 	if !g.isDispatching {
 		g.isDispatching = true
@@ -263,6 +299,9 @@ func (g *Gate) dispatchRounds() {
 			queue.roundCount, queue.arrivalCount = 0, 0
 		}
 		if admittedCount := g.admitRoundLocked(); admittedCount < roundSize {
+			for _, queue := range g.queues { // An interval from one pause of the process must not limit a later burst.
+				queue.interval, queue.sampleCount = 0, 0
+			}
 			g.freeCount, g.isDispatching = roundSize-admittedCount, false
 			g.mutex.Unlock()
 			return

@@ -60,7 +60,7 @@ func TestOneSourceTakesNeitherAQueueNorAllTurns(t *testing.T) {
 	}
 }
 
-func TestRefusedCallersReturnSomewhatAboveTheServiceRate(t *testing.T) {
+func TestRefusedCallersReturnAtTheServiceRateOnceHalfOfTheQueueHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, runRound := newSteppedGate(t)
 		queue := gate.NewQueue(QueueLimits{MaxLength: 100 * roundSize, MaxWait: time.Hour})
@@ -79,7 +79,7 @@ func TestRefusedCallersReturnSomewhatAboveTheServiceRate(t *testing.T) {
 		for range 2000 {
 			require.ErrorAs(t, <-refusals, &last)
 		}
-		require.InDelta(t, (minRetryDelay + 2000*10*time.Millisecond*2/3).Seconds(), last.RetryDelay.Seconds(), 0.1)
+		require.InDelta(t, ((50*roundSize + 2000) * 10 * time.Millisecond).Seconds(), last.RetryDelay.Seconds(), 0.1)
 	})
 }
 
@@ -124,16 +124,68 @@ func TestSourcesThatShareAQueueShareItsRetryRate(t *testing.T) {
 			require.ErrorAs(t, <-refusals, &last)
 		}
 		// The queue has half of the admissions, one in 20 ms.
-		require.InEpsilon(t, (minRetryDelay + time.Duration(refusedCount)*20*time.Millisecond*2/3).Seconds(), last.RetryDelay.Seconds(), 0.05)
+		require.InEpsilon(t, (time.Duration(queue.waiters.Len()/2+refusedCount) * 20 * time.Millisecond).Seconds(), last.RetryDelay.Seconds(), 0.05)
 	})
 }
 
 func TestCallersBeyondTheLongestDelayDoNotReturnAtOnce(t *testing.T) {
 	schedule, counts := retrySchedule{lastRetryAt: time.Now().Add(MaxRetryDelay)}, map[time.Duration]int{}
 	for range 1000 {
-		delay := schedule.scheduleRetry(time.Minute).RetryDelay
+		delay := schedule.scheduleRetry(time.Minute, 0).RetryDelay
 		require.True(t, delay >= MaxRetryDelay/2 && delay <= MaxRetryDelay, delay)
 		counts[delay.Truncate(time.Second)]++
 	}
 	require.Greater(t, len(counts), 20)
+}
+
+func TestColdBurstIsScheduledAtTheRateThatFollowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime, burstSize = time.Millisecond, 30 * roundSize
+		gate, runRound := newSteppedGate(t)
+		queue := gate.NewQueue(QueueLimits{MaxLength: 1 << 16, MaxWait: time.Hour})
+		for range 5 {
+			for range burstSize {
+				queue.RunInTurn(Source{}, func(*BusyError) {})
+			}
+			synctest.Wait()
+			time.Sleep(roundSize*serviceTime + burstSize*serviceTime/arrivalsPerAdmission)
+			runRound()
+		}
+		require.Equal(t, 5*(burstSize-roundSize)*serviceTime, queue.GetExpectedWait())
+	})
+}
+
+func TestTaskIsRefusedIfItWouldWaitOrHasWaitedTooLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, runRound := newSteppedGate(t)
+		queue, results := gate.NewQueue(QueueLimits{MaxLength: 1000, MaxWait: 10 * time.Second}), make(chan *BusyError, 1000)
+		addTasks := func(count int) {
+			for range count {
+				queue.RunInTurn(Source{}, func(refusal *BusyError) { results <- refusal })
+			}
+			synctest.Wait()
+		}
+		requireResults := func(count int, isRefused bool) {
+			require.Len(t, results, count)
+			for range count {
+				require.Equal(t, isRefused, <-results != nil)
+			}
+		}
+		addTasks(4 * roundSize)
+		for range 2 {
+			time.Sleep(roundSize * 100 * time.Millisecond)
+			runRound()
+			requireResults(roundSize, false)
+		}
+		addTasks(100) // The queue holds 10 s, or 100 tasks.
+		requireResults(2*roundSize, true)
+		time.Sleep(11 * time.Second)
+		for range 7 {
+			runRound()
+		}
+		requireResults(100, true)
+		addTasks(200) // The pause limits no later burst.
+		require.Equal(t, 200, len(results)+queue.waiters.Len())
+		requireResults(len(results), false)
+	})
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // NoticeProtocolName, among the ALPN names of a ClientHello, lets the server precede its first TLS record with notices.
-// A notice is its type (1) | a duration in units of noticeUnit (2, big-endian). It is unauthenticated, and can only delay a client.
+// A notice is its type (1) | a duration. It is unauthenticated, and can only delay a client.
 const NoticeProtocolName = "streamjury.wait"
 
 const (
@@ -16,15 +16,27 @@ const (
 	noticeQueued = 'Q'
 	// noticeBusy has the retry delay, and ends the connection.
 	noticeBusy = 'B'
-	noticeSize = 3
-	noticeUnit = 10 * time.Millisecond
+	noticeSize = 1 + DurationSize
+	// DurationSize is the size of AppendDuration's result.
+	DurationSize = 2
+	durationUnit = 10 * time.Millisecond
 	// noticeDelay spares a short wait the cost of a notice.
 	noticeDelay = time.Second
 )
 
+// AppendDuration appends a wait or a retry delay, as a big-endian count of 10 ms.
+func AppendDuration(output []byte, duration time.Duration) []byte {
+	return binary.BigEndian.AppendUint16(output, uint16(min(duration, MaxRetryDelay)/durationUnit))
+}
+
+// ParseDuration reverses AppendDuration. input has at least DurationSize bytes.
+func ParseDuration(input []byte) time.Duration {
+	return min(time.Duration(binary.BigEndian.Uint16(input))*durationUnit, MaxRetryDelay)
+}
+
 // writeNotice leaves a failure to the socket's next use.
 func writeNotice(socket net.Conn, noticeType byte, duration time.Duration) {
-	_, _ = socket.Write(binary.BigEndian.AppendUint16([]byte{noticeType}, uint16(duration/noticeUnit)))
+	_, _ = socket.Write(AppendDuration([]byte{noticeType}, duration))
 }
 
 // noticeReader removes the notices from the start of a client's input.
@@ -64,7 +76,7 @@ func (r *noticeReader) handleNotice(prefix []byte) error {
 	if _, err := io.ReadFull(r.Conn, notice[copy(notice[:], prefix):]); err != nil {
 		return err
 	}
-	duration := min(time.Duration(binary.BigEndian.Uint16(notice[1:]))*noticeUnit, MaxRetryDelay)
+	duration := ParseDuration(notice[1:])
 	if notice[0] == noticeBusy {
 		return &BusyError{duration}
 	}

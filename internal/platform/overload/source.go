@@ -8,11 +8,15 @@ type Source struct {
 	name   string
 }
 
-// NewAddressSource takes a host and port. An IPv6 /64 is one source, because one host can use all of it. A loopback
-// address has no limit, because it is usually a proxy's.
+// NewAddressSource is NewSource for a host and port.
 func NewAddressSource(address string) Source {
-	parsed, err := netip.ParseAddrPort(address)
-	if host := parsed.Addr().Unmap(); err == nil && !host.IsLoopback() {
+	parsed, _ := netip.ParseAddrPort(address) // Any other address has no limit.
+	return NewSource(parsed.Addr())
+}
+
+// NewSource takes an IPv6 /64 for one source, because one host can use all of it. A loopback address has no limit, because it is usually a proxy's.
+func NewSource(host netip.Addr) Source {
+	if host = host.Unmap(); host.IsValid() && !host.IsLoopback() {
 		return Source{prefix: netip.PrefixFrom(host.WithZone(""), min(host.BitLen(), 64)).Masked()}
 	}
 	return Source{}

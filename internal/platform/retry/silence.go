@@ -17,6 +17,7 @@ type Silence struct {
 	mutex sync.Mutex
 	// startedAt is the first timeout since the latest answer, and retryAt is zero without one.
 	startedAt, retryAt time.Time
+	timeoutCount       int
 }
 
 // RecordTimeout delays the next attempt by a random part of the time since the first timeout.
@@ -28,9 +29,9 @@ func (s *Silence) RecordTimeout() {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	if now.Sub(s.retryAt) > maxSilenceDelay { // The client has made no attempt meanwhile.
-		s.startedAt = now
+		s.startedAt, s.timeoutCount = now, 0
 	}
-	if !now.Before(s.retryAt) {
+	if s.timeoutCount++; !now.Before(s.retryAt) {
 		s.retryAt = now.Add(rand.N(min(now.Sub(s.startedAt), maxSilenceDelay) + 1))
 	}
 }
@@ -42,7 +43,17 @@ func (s *Silence) RecordAnswer() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.retryAt = time.Time{}
+	s.retryAt, s.timeoutCount = time.Time{}, 0
+}
+
+// GetTimeoutCount returns the number of timeouts in this silence.
+func (s *Silence) GetTimeoutCount() int {
+	if s == nil {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.timeoutCount
 }
 
 // WaitForAttempt returns when the next attempt is due at a server whose latest timeout was at timedOutAt, or ctx ends. One

@@ -15,6 +15,14 @@ func DelayHandshakeACKs(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// tuneListener also repeats a SYN-ACK only once. A client repeats its SYN anyway, and on a saturated link each copy draws a reset.
+func tuneListener(listener syscall.RawConn) {
+	_ = DelayHandshakeACKs("", "", listener) // A failure costs only packets.
+	_ = listener.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_SYNCNT, 1)
+	})
+}
+
 // DelayWritesUntilClose makes the last bytes of a TCP connection share a packet with its FIN.
 func DelayWritesUntilClose(connection net.Conn) {
 	if socket, isSocket := connection.(syscall.Conn); isSocket {

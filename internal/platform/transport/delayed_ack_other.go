@@ -12,3 +12,5 @@ func DelayHandshakeACKs(_, _ string, _ syscall.RawConn) error { return nil }
 
 // DelayWritesUntilClose has an effect only on Linux.
 func DelayWritesUntilClose(net.Conn) {}
+
+func tuneListener(syscall.RawConn) {}

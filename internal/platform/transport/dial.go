@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// DialFunc opens a TCP connection. Every outgoing connection of every role goes through one.
+// DialFunc opens a TCP connection or a UDP socket. Every outgoing connection of every role goes through one.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // GetKeepAliveConfig spaces TCP keepalives widely, because every protocol here has heartbeats of its own. The

@@ -74,7 +74,7 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	if socket, isSocket := listener.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = DelayHandshakeACKs("", "", raw) // A failure costs only packets.
+			tuneListener(raw)
 		}
 	}
 	defer server.Close() // The call below makes Serve return before it has closed the connections.

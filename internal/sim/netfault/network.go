@@ -1,5 +1,5 @@
 // Package netfault injects delay, partitions, stalls, resets and half-open connections without privileges, by wrapping
-// the dialing side of each TCP connection. An outage holds data back until it ends, as TCP retransmission does.
+// the dialing side of each TCP connection or UDP socket. An outage holds data back until it ends, as TCP retransmission does.
 package netfault
 
 import (
@@ -135,9 +135,10 @@ func (n *Network) NewEndpointDialer(local Endpoint, dial transport.DialFunc) tra
 		remote := Endpoint{Site: remoteSite, Party: n.PartyByAddress[address], Address: address}
 		outbound, inbound := n.getDirection(local, remote), n.getDirection(remote, local)
 		isUnchanged := outbound.delay == 0 && len(outbound.outages)+len(inbound.outages) == 0
-		// The TCP handshake needs both directions.
-		for _, direction := range []*direction{outbound, inbound} {
-			if err := retry.Sleep(ctx, direction.getTransitTime()); err != nil {
+		for _, direction := range []*direction{outbound, inbound} { // The TCP handshake needs both directions.
+			if network == "udp" {
+				break
+			} else if err := retry.Sleep(ctx, direction.getTransitTime()); err != nil {
 				return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 			}
 		}

@@ -1,13 +1,16 @@
 package issuer
 
 import (
+	"context"
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/platform/datagram"
 	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
@@ -20,8 +23,8 @@ const (
 	maxRequestBytes = 120 << 10
 	// maxQueuedJoins leaves a quarter of MaxConnections to the other queues, and to the clients that are being served.
 	maxQueuedJoins = MaxConnections * 3 / 4
-	// maxJoinWait bounds the failover from an issuer whose host stops while a join waits.
-	maxJoinWait = 20 * time.Second
+	// maxQueuedDatagrams takes about 100 MB, and is what a core serves in datagram.MaxWait.
+	maxQueuedDatagrams = 100_000
 	// maxQueuedCallers bounds each other queue. It is about what one core serves in overload.MaxSilentWait.
 	maxQueuedCallers = 1024
 )
@@ -30,12 +33,15 @@ const (
 // wait in separate queues, so a storm of one class delays no other.
 type Server struct {
 	Handler http.Handler
+	// Datagrams serves IssueTickets over UDP.
+	Datagrams datagram.Server
 
 	issuer *Issuer
 	// joinHandshakes is for clients that read notices, and silentHandshakes for the others, such as browsers.
 	joinHandshakes, silentHandshakes, keyHandshakes *overload.Queue
 	joinRequests, keyRequests                       *overload.Queue
-	// renewals has both handshakes and requests.
+	joinDatagrams                                   *overload.Queue
+	// renewals has handshakes, requests and datagrams.
 	renewals *overload.Queue
 }
 
@@ -46,7 +52,12 @@ func (i *Issuer) NewServer(gate *overload.Gate) *Server {
 	s := &Server{
 		issuer: i, renewals: gate.NewQueue(urgent), keyRequests: gate.NewQueue(urgent), joinRequests: gate.NewQueue(urgent),
 		keyHandshakes: gate.NewQueue(ordinary), silentHandshakes: gate.NewQueue(ordinary),
-		joinHandshakes: gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedJoins, MaxWait: maxJoinWait}),
+		joinHandshakes: gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedJoins, MaxWait: datagram.MaxWait}),
+		joinDatagrams:  gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedDatagrams, MaxWait: datagram.MaxWait}),
+	}
+	s.Datagrams = datagram.Server{
+		Key: i.config.ServiceKey, SelectQueue: s.selectDatagramQueue, Answer: i.answerDatagram, MaxPendingCount: maxQueuedDatagrams + MaxConnections,
+		GetCredential: func() []byte { return i.config.View.GetSnapshot().GetOwnSponsor().GetServices().GetEndorsement() },
 	}
 	_, handler := apiv1connect.NewIssuerServiceHandler(i, rpc.WithCodec(), rpc.WithRequestLimit(maxRequestBytes))
 	s.Handler = overload.LimitRequests(handler, s.selectRequestQueue)
@@ -77,4 +88,26 @@ func (s *Server) selectRequestQueue(request *http.Request) (*overload.Queue, ove
 		return s.renewals, overload.NewAddressSource(request.RemoteAddr)
 	}
 	return s.joinRequests, overload.NewAddressSource(request.RemoteAddr)
+}
+
+func (s *Server) selectDatagramQueue(label string) *overload.Queue {
+	if label != "" && s.issuer.planner.IsRenewalPass(label, s.issuer.getTime()) {
+		return s.renewals
+	}
+	return s.joinDatagrams
+}
+
+func (i *Issuer) answerDatagram(ctx context.Context, encoded []byte) ([]byte, error) {
+	request := new(apiv1.IssueTicketsRequest)
+	if err := request.UnmarshalVT(encoded); err != nil {
+		return nil, err
+	}
+	if count := len(request.GetRequests()); count != 1 {
+		return nil, fmt.Errorf("requests has %d elements, expected 1", count)
+	}
+	response, err := i.IssueTickets(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response.MarshalVT()
 }

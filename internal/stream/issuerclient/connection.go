@@ -40,6 +40,8 @@ const (
 	// backlogTimeout adds to a handshake that follows a silent one. A sudden storm can delay even the queue notices past
 	// requestTimeout, and clients that then reconnect at that interval would keep it so.
 	backlogTimeout = 10 * time.Second
+	// singleSYNTimeout precedes TCP's first retransmission. One attempt in fullDialInterval has none, for a path that is slower.
+	singleSYNTimeout, fullDialInterval = 900 * time.Millisecond, 16
 	// subscriberIdleTimeout frees the issuer's connection slot long before the subscriber's next request, epochs later.
 	subscriberIdleTimeout = time.Second
 )
@@ -71,7 +73,7 @@ type issuerConnection struct {
 	failure atomic.Pointer[error]
 	// hasSilentHandshake is true if the issuer's host accepted a subscriber's latest connection, and its handshake timed out.
 	hasSilentHandshake atomic.Bool
-	// queuedUntil is when the issuer's queue releases the handshake in progress at the latest, or nil.
+	// queuedUntil is when the issuer's queue releases the handshake or datagram in progress at the latest, or nil.
 	queuedUntil atomic.Pointer[time.Time]
 }
 
@@ -116,19 +118,18 @@ func (c *issuerConnection) dialIssuer(ctx context.Context, dial transport.DialFu
 	}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	socket, err := transport.ResolveDial(dial)(ctx, "tcp", address)
+	socket, err := c.dialSocket(ctx, dial, address)
 	if err != nil {
 		return nil, err
 	}
-	extendTimeout := func(maxWait time.Duration) { c.queuedUntil.Store(new(time.Now().Add(maxWait))) }
 	if c.hasSilentHandshake.Swap(false) {
-		extendTimeout(backlogTimeout)
+		c.extendTimeout(backlogTimeout)
 	}
 	coalescing := &coalescingSocket{Conn: socket, isHandshaking: true}
-	secured := tls.Client(overload.NewNoticeReader(coalescing, extendTimeout), config)
+	secured := tls.Client(overload.NewNoticeReader(coalescing, c.extendTimeout), config)
 	err = secured.HandshakeContext(ctx)
 	if coalescing.isHandshaking = false; c.queuedUntil.Load() != nil {
-		c.queuedUntil.Store(new(time.Now()))
+		c.extendTimeout(0)
 	}
 	if err != nil {
 		c.hasSilentHandshake.Store(ctx.Err() != nil && len(config.Certificates) == 0)
@@ -139,6 +140,27 @@ func (c *issuerConnection) dialIssuer(ctx context.Context, dial transport.DialFu
 		return alertlessConn{secured}, nil
 	}
 	return secured, nil
+}
+
+// dialSocket sends one SYN for most joins that follow a timeout. TCP would send five, and reset each late answer, which keeps
+// the link of a crowd saturated.
+func (c *issuerConnection) dialSocket(ctx context.Context, dial transport.DialFunc, address string) (net.Conn, error) {
+	dialContext := ctx
+	if getRenewalPass(ctx) == "" && c.silence.GetTimeoutCount()%fullDialInterval != 0 {
+		var cancel context.CancelFunc
+		dialContext, cancel = context.WithTimeout(ctx, singleSYNTimeout)
+		defer cancel()
+	}
+	socket, err := transport.ResolveDial(dial)(dialContext, "tcp", address)
+	if err != nil && dialContext.Err() != nil {
+		<-ctx.Done() // The attempt takes as long as any other.
+	}
+	return socket, err
+}
+
+// extendTimeout makes the timeouts in progress start after maxWait.
+func (c *issuerConnection) extendTimeout(maxWait time.Duration) {
+	c.queuedUntil.Store(new(time.Now().Add(maxWait)))
 }
 
 // withTimeout returns a context that ends after requestTimeout, counted from the end of any wait in the issuer's queue.

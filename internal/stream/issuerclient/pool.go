@@ -52,8 +52,9 @@ type Pool struct {
 	// failureTimes holds, by address, when an issuer last left a request unanswered or refused it as overloaded.
 	failureTimes *lru.Cache[string, time.Time]
 	// silences is keyed by Issuer.getSponsor.
-	silences *lru.Cache[Issuer, *retry.Silence]
-	seed     maphash.Seed
+	silences  *lru.Cache[Issuer, *retry.Silence]
+	seed      maphash.Seed
+	datagrams datagramPath
 	// budget is nil for a daemon, whose requests follow a schedule.
 	budget *retry.Budget
 }

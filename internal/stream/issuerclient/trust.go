@@ -31,17 +31,25 @@ func NewPendingEndorsementURI() *url.URL { return &url.URL{Scheme: "streamjury",
 
 func (t Trust) verifyConnection(state tls.ConnectionState) error {
 	issuerKey, err := transport.GetPeerKey(state)
-	if err != nil || issuerKey == t.ServiceKey {
+	if err != nil {
 		return err
 	}
-	if uris := state.PeerCertificates[0].URIs; len(uris) == 1 {
+	var endorsement []byte
+	if uris := state.PeerCertificates[0].URIs; len(uris) == 1 && issuerKey != t.ServiceKey {
 		if uris[0].String() == NewPendingEndorsementURI().String() {
 			return fmt.Errorf("the issuer has yet to learn the endorsement of its key %s", issuerKey)
 		}
-		endorsement, _ := base64.RawURLEncoding.DecodeString(uris[0].Opaque) // A damaged endorsement does not verify.
-		if serial, err := ticket.VerifyEndorsement(endorsement, t.SponsorKey, issuerKey); err == nil && serial >= t.MinSerial {
-			return nil
-		}
+		endorsement, _ = base64.RawURLEncoding.DecodeString(uris[0].Opaque) // A damaged endorsement does not verify.
+	}
+	return t.verifyKey(issuerKey, endorsement)
+}
+
+func (t Trust) verifyKey(issuerKey identity.PublicKey, endorsement []byte) error {
+	if issuerKey == t.ServiceKey {
+		return nil
+	}
+	if serial, err := ticket.VerifyEndorsement(endorsement, t.SponsorKey, issuerKey); err == nil && serial >= t.MinSerial {
+		return nil
 	}
 	return fmt.Errorf("%w: it holds key %s, which is not service key %s and has no current endorsement by key %s",
 		ErrUntrusted, issuerKey, t.ServiceKey, t.SponsorKey)
