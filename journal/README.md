@@ -105,6 +105,7 @@ is the design on paper that preceded the code.
 | | [unobserved-time](unobserved-time.md) | A ledger outage is paid on the publisher's evidence |
 | | [paid-time](paid-time.md) | Pay as one function of the members' sightings and the publishers' reports |
 | | [sponsor-budget](sponsor-budget.md) | Each settlement refills deposits, up to a monthly limit |
+| | [slow-commands](slow-commands.md) | Earnings of several relays in one call; lists overlap their queries |
 | | [live-state](live-state.md) | Ended records leave the state; the settlement reads arrays by row |
 | | [ledger-limits](ledger-limits.md) | A rising price for IDs, and abridged settlements |
 | | [beacon-trust](beacon-trust.md) | Proofs of possession, a handover, and the members' approval |

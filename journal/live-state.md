@@ -77,3 +77,18 @@ Slices are the only option that reaches the target. The first design said that e
 - The archive, `GetSettlement`, statements and both checkers must join the slices' charges, and no simulation would reach that path without a parameter for the slice's size.
 
 That is about 400 lines in the code that moves money (guessed), for one pause of under a second in ten minutes, at ten times the required size.
+
+### Tuning, a second time
+
+With a [budget](sponsor-budget.md) that refills every deposit, idle, `-bench Epoch -benchtime 3x`, three alternating runs, in ms:
+
+| Code | 40,000 streams | 400,000 |
+|---|---|---|
+| As it is | 71; 77; 67 | 682; 812; 731 |
+| Rounding reads each relay's carry once, three more passes prefetch, and two are merged into others | 76; 86; 62 | 772; 789; 844 |
+
+**It gained nothing, and was dropped.** On a state that had just been restored, with the collector idle, the same change had taken 700 ms to 560 to 630, with equal hashes. That harness misled: a restored heap is laid out in scan order.
+Moving the review to the next seal would save 130 ms in the benchmark, whose rounds are exact, and in only one of 30 real settlements.
+
+A review by a model that wrote none of this saw no way to 250 ms in much less than the slices' 400 lines, and advised against a path through the money code that no network under 50,000 streams would ever run.
+Letting only transfers overtake a settlement would improve the probe and nothing else. After an outage, `maxMovementsPerSeal` already keeps a seal to one settlement at this size.

@@ -45,6 +45,22 @@ Runs of 4 s on an idle machine; compare within a set.
 - A session key to which each account delegates adds 300 bytes and a new credential. It was not built.
 - Checking entries while they commit gained 5% with separate signatures, as checking on every core does, and nothing with shared ones. It is in 7d4688fe.
 
+## Tables for busy signers
+
+The batch verifier now tries the table of a key that has made 256 valid signatures. Runs of 6 s, idle, alternating:
+
+| Design | Writes/s | With one key for each client | With `GOGC=400` |
+|---|---|---|---|
+| etcd | 34,056; 33,421; 33,730 and 32,256; 31,243; 33,298 | | |
+| Before | 26,329; 30,224; 30,320 | 40,814; 41,784; 44,321 | 28,994; 29,009; 29,512 |
+| Tables | 28,495; 28,826; 29,634 | 46,532; 47,572; 44,485 | 30,139; 29,110; 28,732 |
+
+They gain about 10% with one key for each client, where a batch has one signature and so shared nothing. They gain nothing on the default workload, where I had computed 10%: only about 130 keys earn a table within a run, and the
+other signatures then share a batch's fixed cost among fewer. They stay, because they replace the ledger's own cache of keys.
+
+The limit has not moved. Twice etcd allows about 105 µs for a write. The default workload has 0.58 signatures for each, and checking them on five nodes takes 95 µs (37% of a profile). With one key for each client they are 4%, and the
+other 135 µs are flat: applying 25%, decoding and Merkle paths 13%, HTTP 13%, the peers' links 11%, the archive 6%, the log 6%, Raft 6%. Allocation, within those, is 16%. No item that can be removed exceeds 4%.
+
 ## Wrong guesses
 
 - **That signatures were the whole loss.** The archive, the movements and the second member's confirmation had used up the first release's margin before.

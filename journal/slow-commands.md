@@ -1,0 +1,29 @@
+# Slow commands
+
+## Problem
+
+The target is 1 s for each command at 6,000 relays and 40,000 streams. `relay earnings --owner` took 15 s and a day's `sponsor statement` 4 s. In the [full-scale run](where-the-time-goes.md), creating the streams took 25 s and reading the final state 37 s.
+
+## Causes
+
+- Earnings are stored in groups of 32 relays. One call for each relay decoded every group 32 times.
+- Every list waited for one call before it made the next, and each answer needs two members.
+
+## Changes
+
+`ListEarnings` takes several relays. `concatenateItems` starts eight sources ahead, each up to its first item, so memory stays bounded; `case list --owner` and `relay quality --owner` use it too.
+A statement's period is divided into parts of two pages.
+
+`BenchmarkCommands` with `-epochs 48`, one node and the command on six cores of a shared machine, one run each. Both changes were timed only together.
+
+| Command | Lines | Before, s | After, s |
+|---|---|---|---|
+| `relay earnings --owner`, 6,000 relays | 288,000 | 44.7 | 2.0 |
+| The same for one epoch | 6,000 | 8.3 | 0.74 |
+| `sponsor statement` | 1,920,000 | 4.3 | 2.4 |
+| `sponsor statement --by-stream` | 40,000 | 2.9 | 1.6 |
+
+What is left follows the number of lines. Summing a statement on the node would hold one query for the whole period, beyond its timeout for a month.
+
+The simulator now reads relays, streams and 240 balances at once, and creates 1,000 streams with each transaction instead of 500. Those transactions stay serial, because the plan fixes the IDs, and `stream import` keeps a file's order for
+the same reason. Between sites, 40 of them at four round trips each still take about 11 s (computed).
