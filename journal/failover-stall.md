@@ -43,4 +43,5 @@ of 7 s, showed the cause. A client runs 16 handshakes with one relay. When a fro
 queue. That wait counted as the client's own for 2.5 s, before the relay counted as hanging; 1.1 s + 2.5 s + 0.5 s is 4.1 s. befb9ec has the same code, so whether a run shows it is chance.
 The wrong guess was the new pacing of dials under overload.
 
-A relay now hangs as soon as a handshake outlasts its slot timeout with no other accepted: 0.5 s, or longer while all of the client's handshakes are slow. That removes a timer and a constant.
+The dials of a backup now have their own 16 slots, and that backup hangs as soon as a handshake outlasts its slot timeout with no other accepted: 0.5 s, or longer while all of the client's
+handshakes are slow. My first version used that timeout for a primary too. But a primary's hanging counts as its loss, and a busy honest relay may queue a handshake for 2 s.

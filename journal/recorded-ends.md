@@ -12,7 +12,7 @@ The publisher records the head proof of its `RunEnd` with the end. A relay reads
 while it has no later frame. The subscriber verifies it, starts there unless a relay has a later one, and repairs or reports what precedes it.
 Any relay could already show any signed frame, so safety does not change.
 
-A relay that hears no publisher refuses subscriptions during its first query, for about 1 s at most. Publishers and peers do not wait.
+A relay that hears no publisher refuses new subscriptions during its first query, for about 1 s at most. Publishers, peers and subscriptions that reconnect do not wait.
 
 ## Options
 
@@ -28,7 +28,7 @@ A relay that hears no publisher refuses subscriptions during its first query, fo
 
 The needless gap showed in 1 of 250,000 clean histories. A subscription now also starts within half a second of each move, which shows it within 2,000 histories without the recorded end.
 With it, 64 of 40,000 still failed: the model's relays answered for a stream that they had never had, and a relay that *returned* to a stream showed an old frame and no recorded end.
-The last 6 of 20,000 were starts at the latest message, just as every relay was replaced. That message is then really lost, so the checker allows such a subscription a gap for messages that preceded it.
+The last 6 of 20,000 were starts at the latest message, just as every relay was replaced. That message is then really lost, so the checker allows that gap if no relay of the route has the message.
 
 ## Costs and limits
 

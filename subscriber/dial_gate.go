@@ -31,7 +31,7 @@ const (
 // dialGate paces a client's dials to relays.
 type dialGate struct {
 	clientSlots *semaphore.Weighted
-	relayGates  *lru.Cache[string, *relayGate]
+	relayGates  *lru.Cache[dialTarget, *relayGate]
 
 	mutex sync.Mutex
 	// samples is a ring buffer of the latest successful handshakes.
@@ -39,42 +39,49 @@ type dialGate struct {
 	nextSampleIndex int
 }
 
+// dialTarget separates a relay's own subscriptions, which all redial it when it freezes, from those that try it as a backup.
+type dialTarget struct {
+	address   string
+	isPrimary bool
+}
+
 type handshakeSample struct{ startedAt, endedAt time.Time }
 
 func newDialGate() *dialGate {
-	relayGates, _ := lru.New[string, *relayGate](maxGatedRelays) // It fails only for a size below 1.
+	relayGates, _ := lru.New[dialTarget, *relayGate](maxGatedRelays) // It fails only for a size below 1.
 	return &dialGate{clientSlots: semaphore.NewWeighted(maxClientDials), relayGates: relayGates}
 }
 
-func (g *dialGate) openRelayGate(address string) *relayGate {
+func (g *dialGate) openRelayGate(target dialTarget) *relayGate {
 	created := newRelayGate()
-	existing, _, _ := g.relayGates.PeekOrAdd(address, created)
+	existing, _, _ := g.relayGates.PeekOrAdd(target, created)
 	return cmp.Or(existing, created)
 }
 
-// acquireSlot waits until ctx ends for a turn to dial address. The turn lasts until handshake ends. setQueued is that of
+// acquireSlot waits until ctx ends for a turn to dial target. The turn lasts until handshake ends. setQueued is that of
 // relayGate.acquireSlot.
-func (g *dialGate) acquireSlot(ctx, handshake context.Context, address string, setQueued func(isQueued bool)) error {
-	relay := g.openRelayGate(address)
+func (g *dialGate) acquireSlot(ctx, handshake context.Context, target dialTarget, setQueued func(isQueued bool)) error {
+	relay := g.openRelayGate(target)
 	if err := relay.acquireSlot(ctx, handshake, setQueued); err != nil {
 		return err
 	}
 	if err := g.clientSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	startedAt := time.Now()
-	turn, cancel := context.WithTimeout(handshake, g.getSlotTimeout())
-	context.AfterFunc(turn, func() {
-		cancel()
-		g.clientSlots.Release(1)
-		relay.checkHandshake(handshake, startedAt)
-	})
+	slotTimeout := g.getSlotTimeout()
+	if target.isPrimary {
+		relay.watchHandshake(handshake, max(slotTimeout, minHangTimeout))
+	} else {
+		relay.watchHandshake(handshake, slotTimeout)
+	}
+	turn, cancel := context.WithTimeout(handshake, slotTimeout)
+	context.AfterFunc(turn, func() { cancel(); g.clientSlots.Release(1) })
 	return nil
 }
 
-// recordHandshake notes that the relay at address has just accepted the handshake whose turn began at startedAt.
-func (g *dialGate) recordHandshake(address string, startedAt time.Time) {
-	g.openRelayGate(address).recordAcceptance()
+// recordHandshake notes that target has just accepted the handshake whose turn began at startedAt.
+func (g *dialGate) recordHandshake(target dialTarget, startedAt time.Time) {
+	g.openRelayGate(target).recordAcceptance()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.samples[g.nextSampleIndex] = handshakeSample{startedAt: startedAt, endedAt: time.Now()}

@@ -19,12 +19,12 @@ func TestUnresponsiveRelaysHoldUpOnlyTheirOwnDials(t *testing.T) {
 		gate, start := newDialGate(), time.Now()
 		handshakes, endHandshakes := context.WithCancel(t.Context())
 		for index := range maxClientDials {
-			require.NoError(t, gate.acquireSlot(t.Context(), handshakes, fmt.Sprint("relay", index/maxRelayDials), ignoreQueued))
+			require.NoError(t, gate.acquireSlot(t.Context(), handshakes, dialTarget{address: fmt.Sprint("relay", index/maxRelayDials)}, ignoreQueued))
 		}
-		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), "another relay", ignoreQueued))
+		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), dialTarget{address: "another relay"}, ignoreQueued))
 		require.Equal(t, minSlotTimeout, time.Since(start))
 		time.AfterFunc(time.Minute, endHandshakes)
-		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), "relay0", ignoreQueued))
+		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), dialTarget{address: "relay0"}, ignoreQueued))
 		require.Equal(t, minSlotTimeout+time.Minute, time.Since(start))
 	})
 }
@@ -36,12 +36,12 @@ func runHandshakes(t *testing.T, gate *dialGate, count int, duration time.Durati
 	var handshakes sync.WaitGroup
 	for index := range count {
 		handshake, endHandshake := context.WithCancel(t.Context())
-		require.NoError(t, gate.acquireSlot(t.Context(), handshake, fmt.Sprint("relay", index), ignoreQueued))
+		require.NoError(t, gate.acquireSlot(t.Context(), handshake, dialTarget{address: fmt.Sprint("relay", index)}, ignoreQueued))
 		concurrentCount = int(activeCount.Add(1))
 		handshakes.Go(func() {
 			startedAt := time.Now()
 			time.Sleep(duration)
-			gate.recordHandshake(fmt.Sprint("relay", index), startedAt)
+			gate.recordHandshake(dialTarget{address: fmt.Sprint("relay", index)}, startedAt)
 			activeCount.Add(-1)
 			endHandshake()
 		})
@@ -73,6 +73,15 @@ func TestSlotTimeoutIsLongOnlyWhileAllRecentHandshakesAreSlow(t *testing.T) {
 
 // The core counts no loss against a primary whose dial is queued.
 func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
+	checkHangTimeout(t, dialTarget{"relay", true}, minHangTimeout)
+}
+
+// The core tries the next backup only after a dial that is not queued.
+func TestDialOfAFrozenBackupIsQueuedForOneSlotTimeoutAtMost(t *testing.T) {
+	checkHangTimeout(t, dialTarget{"relay", false}, minSlotTimeout)
+}
+
+func checkHangTimeout(t *testing.T, target dialTarget, hangTimeout time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newDialGate()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -80,9 +89,9 @@ func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
 		var isQueued atomic.Bool
 		fillQueue := func(handshakes context.Context) {
 			for range maxRelayDials {
-				require.NoError(t, gate.acquireSlot(ctx, handshakes, "relay", ignoreQueued))
+				require.NoError(t, gate.acquireSlot(ctx, handshakes, target, ignoreQueued))
 			}
-			go func() { _ = gate.acquireSlot(handshakes, handshakes, "relay", isQueued.Store) }() // It ends with handshakes.
+			go func() { _ = gate.acquireSlot(handshakes, handshakes, target, isQueued.Store) }() // It ends with handshakes.
 		}
 		requireQueuedAfter := func(delay time.Duration, expected bool, description string) {
 			time.Sleep(delay)
@@ -92,7 +101,7 @@ func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
 
 		handshakes, endHandshakes := context.WithCancel(ctx)
 		fillQueue(handshakes)
-		requireQueuedAfter(minSlotTimeout-time.Millisecond, true, "behind handshakes that may be slow")
+		requireQueuedAfter(hangTimeout-time.Millisecond, true, "behind handshakes that may be slow")
 		requireQueuedAfter(time.Millisecond, false, "behind overdue handshakes")
 		endHandshakes()
 		synctest.Wait()
@@ -100,14 +109,14 @@ func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
 		handshakes, endHandshakes = context.WithCancel(ctx)
 		fillQueue(handshakes)
 		requireQueuedAfter(0, true, "after a time without dials")
-		requireQueuedAfter(minSlotTimeout, false, "behind overdue handshakes again")
-		gate.recordHandshake("relay", time.Now())
+		requireQueuedAfter(hangTimeout, false, "behind overdue handshakes again")
+		gate.recordHandshake(target, time.Now())
 		requireQueuedAfter(0, true, "after the relay has recovered")
 		endHandshakes()
 		synctest.Wait()
 
 		fillQueue(ctx)
-		gate.recordHandshake("relay", time.Now())
+		gate.recordHandshake(target, time.Now())
 		requireQueuedAfter(maxSlotTimeout, true, "at a relay that accepts other handshakes")
 	})
 }

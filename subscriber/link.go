@@ -68,14 +68,16 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 	}
 	// The core closes every link before it ends, and the last event of each ends its handshake.
 	handshake, endHandshake := context.WithCancel(context.Background())
+	isPrimary := relay == s.stats.PrimaryRelay
 	// Only the link's goroutine uses these.
 	var handshakeStartedAt time.Time
-	var dialedAddress string
+	var dialed dialTarget
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if err := s.waitForDialSlot(ctx, handshake, opened, address); err != nil {
+		dialed = dialTarget{address, isPrimary}
+		if err := s.waitForDialSlot(ctx, handshake, opened, dialed); err != nil {
 			return nil, err
 		}
-		handshakeStartedAt, dialedAddress = time.Now(), address
+		handshakeStartedAt = time.Now()
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	verifier := s.client.getVerifier(s.grant)
@@ -91,7 +93,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 		HandleRoute: s.handleRoute, HandleOffer: handleOffer, TrustsChains: true,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
-				s.client.dials.recordHandshake(dialedAddress, handshakeStartedAt)
+				s.client.dials.recordHandshake(dialed, handshakeStartedAt)
 			}
 			if event.Frame == nil {
 				endHandshake()
@@ -107,7 +109,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 
 // waitForDialSlot tells the core of the wait, so that it does not count toward the relay's timeouts. A wait behind
 // handshakes that the relay leaves unanswered counts, like those handshakes.
-func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *link, address string) error {
+func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *link, target dialTarget) error {
 	setQueued := func(isQueued bool) {
 		if isQueued {
 			s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkQueued})
@@ -124,7 +126,7 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 	if err := processGate.waitForSpareTime(ctx, mayWait); err != nil {
 		return err
 	}
-	if err := s.client.dials.acquireSlot(ctx, handshake, address, setQueued); err != nil {
+	if err := s.client.dials.acquireSlot(ctx, handshake, target, setQueued); err != nil {
 		return err
 	}
 	setQueued(false)

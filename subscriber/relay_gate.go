@@ -6,7 +6,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
+
+// minHangTimeout exceeds a handshake between continents, and precedes the timeout that ends one. It applies to a primary, whose
+// hanging counts as its loss.
+const minHangTimeout = subscribercore.DefaultConnectTimeout / 2
 
 // relayGate bounds a client's handshakes with one relay, and tells whose fault the wait for one is. It is the client's
 // while the relay accepts handshakes, and the relay's while it hangs: it has accepted none since one that is overdue began.
@@ -67,13 +73,17 @@ func (g *relayGate) acquireSlot(ctx, handshake context.Context, setQueued func(i
 	return ctx.Err()
 }
 
-// checkHandshake follows the slot timeout of a handshake, or its end.
-func (g *relayGate) checkHandshake(handshake context.Context, startedAt time.Time) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if handshake.Err() == nil && g.acceptedAt.Before(startedAt) {
-		g.setHangingLocked(true)
-	}
+// watchHandshake takes a handshake that starts now, and is overdue after timeout.
+func (g *relayGate) watchHandshake(handshake context.Context, timeout time.Duration) {
+	startedAt := time.Now()
+	timer := time.AfterFunc(timeout, func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if handshake.Err() == nil && g.acceptedAt.Before(startedAt) {
+			g.setHangingLocked(true)
+		}
+	})
+	context.AfterFunc(handshake, func() { timer.Stop() })
 }
 
 func (g *relayGate) recordAcceptance() {

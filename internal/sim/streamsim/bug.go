@@ -3,7 +3,7 @@ package streamsim
 // Bug is a planted violation of the protocol, at the input of one of the cores. Each must fail some history.
 type Bug string
 
-// The safety bugs lose a confirmed message silently, the next stops delivery, and the last three cause a needless gap.
+// The safety bugs lose a confirmed message silently, the next stops delivery, four cause a needless gap, and the last a wrong error.
 const (
 	LongLease              Bug = "long-lease"
 	LeaseFromReply         Bug = "lease-from-reply"
@@ -19,6 +19,8 @@ const (
 	ClosureIgnoresUnended  Bug = "closure-ignores-unended"
 	NoRenumbering          Bug = "no-renumbering"
 	NoEndFromRelays        Bug = "no-end-from-relays"
+	StaleLatest            Bug = "stale-latest"
 	NoRecordedEnd          Bug = "no-recorded-end"
 	ReplacedKeyCannotDrain Bug = "replaced-key-cannot-drain"
+	RestoreLeadsClock      Bug = "restore-leads-clock"
 )

@@ -34,7 +34,7 @@ func (f *feed) sendFrame(kind subscribercore.LinkEventKind, frame wire.Frame) {
 
 func (f *feed) setMode(mode subscribercore.Mode) {
 	r := f.relay
-	if r.isClosed() && (mode.Start == subscribercore.StartNew || !r.hasStream) || r.awaitsRecordedEnd && r.isStalled() {
+	if r.isClosed() && (mode.Start == subscribercore.StartNew || !r.hasStream) || mode.Start != subscribercore.StartAfter && r.awaitsRecordedEnd && r.isStalled() {
 		f.sendRefusal()
 		return
 	}

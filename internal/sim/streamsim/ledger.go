@@ -141,5 +141,8 @@ func (w *world) restoreLedger() {
 	if !l.isClosed && w.Bug != RestoreAddsNoRun {
 		runlog.RecordRestore(l.log, protocol.NewTimestamp(w.now), maxOffline.Milliseconds())
 	}
+	if w.Bug == RestoreLeadsClock {
+		runlog.RecordRestore(l.log, protocol.NewTimestamp(w.now.Add(10*time.Second)), maxOffline.Milliseconds())
+	}
 	w.trace("ledger: restored, with key %d and relays %v", l.keyIndex, l.relays)
 }

@@ -132,7 +132,6 @@ func (p *publisher) publishMessage() {
 	p.applyEvent(func() {
 		if sequence, err := p.core.Publish(p.now, "", nil); err == nil {
 			p.trace("run %d publishes %s", p.id, formatSequence(sequence))
-			p.record.lastPublished = sequence
 			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now})
 			p.core.RequestConfirmation(p.now)
 		}

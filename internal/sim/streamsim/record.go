@@ -24,12 +24,11 @@ var (
 // record has what the applications saw, and nothing of the cores' state.
 type record struct {
 	// frames has everything that a publisher has written, and keyIndexes the key of each run.
-	frames        []wire.Frame
-	keyIndexes    map[uint64]int
-	publishers    []*publisher
-	confirmed     []*message
-	restoreTimes  []time.Time
-	lastPublished protocol.Sequence
+	frames       []wire.Frame
+	keyIndexes   map[uint64]int
+	publishers   []*publisher
+	confirmed    []*message
+	restoreTimes []time.Time
 	// isHealed is true once the faults have ended. The last publisher starts at healedAt, unless the stream is closed.
 	isHealed bool
 	healedAt time.Time
@@ -48,8 +47,8 @@ type report struct {
 }
 
 type consumer struct {
-	// lastEarlier is the last message that was published before the start.
-	start, lastEarlier, lastDelivered protocol.Sequence
+	// lostLatest is 0, or the last message that was confirmed before the start, if no relay of the route had it then.
+	start, lostLatest, lastDelivered protocol.Sequence
 	// closedAt is when the stream closed for the subscription. A restore can reopen it.
 	startedAt, closedAt, endedAt time.Time
 	// isLatest means that the first message precedes the subscription, and is not owed.
@@ -61,7 +60,7 @@ func (s *subscriber) recordAction(action subscribercore.Action) {
 	switch c := &s.consumer; action.Kind {
 	case subscribercore.ActionStart:
 		if c.startedAt.IsZero() {
-			c.start, c.lastEarlier, c.startedAt = action.After, s.record.lastPublished, s.now
+			c.start, c.lostLatest, c.startedAt = action.After, s.findLostLatest(), s.now
 			if c.isLatest {
 				c.start++
 			}
@@ -81,6 +80,19 @@ func (s *subscriber) recordAction(action subscribercore.Action) {
 		c.endedAt = s.now
 		s.trace("subscriber %d ends", s.index)
 	}
+}
+
+func (w *world) findLostLatest() protocol.Sequence {
+	if len(w.record.confirmed) == 0 {
+		return 0
+	}
+	last := w.record.confirmed[len(w.record.confirmed)-1].sequence
+	if slices.ContainsFunc(w.ledger.relays, func(id protocol.RelayID) bool {
+		return !w.relays[id-1].isLiar && len(w.relays[id-1].log.ReadChunk(last-1, last).Frames) > 0
+	}) {
+		return 0
+	}
+	return last
 }
 
 // findMessage reports whether owed was delivered or reported before any later message, and whether there was a later one.
@@ -133,7 +145,7 @@ func (w *world) checkConsumer(c *consumer, result *Result) error {
 	var last protocol.Sequence
 	for _, seen := range c.reports {
 		switch {
-		case seen.runID == 0 && w.Profile == Clean && (!c.isLatest || seen.until > c.lastEarlier):
+		case seen.runID == 0 && w.Profile == Clean && (!c.isLatest || seen.until > max(c.start, c.lostLatest)):
 			return fmt.Errorf("%w: (%s, %s]", ErrNeedlessGap, formatSequence(seen.after), formatSequence(seen.until))
 		case seen.runID == 0:
 			result.GapCount++

@@ -91,6 +91,8 @@ func TestCheckerFindsEachPlantedBug(t *testing.T) {
 		{streamsim.ClosureIgnoresUnended, streamsim.AnyLiars, streamsim.ErrSilentLoss, false},
 		{streamsim.NoRenumbering, streamsim.AllFaults, streamsim.ErrNoProgress, false},
 		{streamsim.NoEndFromRelays, streamsim.Clean, streamsim.ErrNeedlessGap, false},
+		{streamsim.RestoreLeadsClock, streamsim.AllFaults, streamsim.ErrWrongCause, false},
+		{streamsim.StaleLatest, streamsim.Clean, streamsim.ErrNeedlessGap, false},
 		{streamsim.NoRecordedEnd, streamsim.Clean, streamsim.ErrNeedlessGap, true},
 		{streamsim.ReplacedKeyCannotDrain, streamsim.Clean, streamsim.ErrNeedlessGap, false},
 	} {

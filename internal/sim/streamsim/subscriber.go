@@ -153,6 +153,9 @@ func (s *subscriber) verifyEvent(keys view, event *subscribercore.LinkEvent) {
 	if event.RecordedEnd != nil && !s.verifyHeader(keys, event.RecordedEnd) {
 		event.RecordedEnd = nil
 	}
+	if s.Bug == StaleLatest && s.consumer.isLatest && s.consumer.startedAt.IsZero() && header.RunID != 0 {
+		*header = decodeHeader(s.record.frames[0])
+	}
 	if s.consumer.startedAt.IsZero() {
 		s.highestGeneration = max(s.highestGeneration, header.GetRun().Generation, cmp.Or(event.RecordedEnd, header).GetRun().Generation)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// firstEndTimeout is how long a stream without a publisher refuses subscriptions while the ledger has not answered.
+	// firstEndTimeout is how long a stream without a publisher refuses new subscriptions while the ledger has not answered.
 	firstEndTimeout = time.Second
 	maxEndTimeout   = 30 * time.Second
 )

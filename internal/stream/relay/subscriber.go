@@ -69,7 +69,7 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	if request.GetMode().GetStart() == apiv1.Start_START_NEW && st.readView(maxSequence, maxSequence).isClosed {
 		return nil, st.newClosedRefusal()
 	}
-	if st.awaitsRecordedEnd.Load() && st.lacksPublisher() {
+	if request.GetMode().GetStart() != apiv1.Start_START_AFTER && st.awaitsRecordedEnd.Load() && st.lacksPublisher() {
 		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay has yet to read the run log of stream %d", st.id)
 	}
 	c.shard = st.pickShard()
