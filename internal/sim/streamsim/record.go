@@ -47,7 +47,7 @@ type report struct {
 }
 
 type consumer struct {
-	// lostLatest is 0, or the last message that was confirmed before the start, if no relay of the route had it then.
+	// lostLatest is 0, or the last message that was confirmed before the start, if no relay of the route had it then, or at the request.
 	start, lostLatest, lastDelivered protocol.Sequence
 	// closedAt is when the stream closed for the subscription. A restore can reopen it.
 	startedAt, closedAt, endedAt time.Time
@@ -60,7 +60,7 @@ func (s *subscriber) recordAction(action subscribercore.Action) {
 	switch c := &s.consumer; action.Kind {
 	case subscribercore.ActionStart:
 		if c.startedAt.IsZero() {
-			c.start, c.lostLatest, c.startedAt = action.After, s.findLostLatest(), s.now
+			c.start, c.lostLatest, c.startedAt = action.After, max(c.lostLatest, s.findLostLatest()), s.now
 			if c.isLatest {
 				c.start++
 			}

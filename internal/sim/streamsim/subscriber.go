@@ -31,7 +31,7 @@ func (w *world) addSubscriber() {
 	w.subscribers = append(w.subscribers, added)
 	mode := subscribercore.Mode{Start: subscribercore.StartNew}
 	if added.consumer.isLatest = w.isOneIn(4); added.consumer.isLatest {
-		mode.Start = subscribercore.StartLatest
+		mode.Start, added.consumer.lostLatest = subscribercore.StartLatest, w.findLostLatest()
 	}
 	added.subscribe(mode)
 }

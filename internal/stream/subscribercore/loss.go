@@ -199,14 +199,18 @@ func (s *Subscription) settleLoss() {
 	for loss := &s.loss; len(loss.pending) > 0 && s.pollDeadline(loss.pending[0].dueAt); {
 		overdue := loss.pending[0]
 		loss.pending = loss.pending[1:]
-		// A dial that waits for the subscriber's own host is no failure of the primary.
-		if primary := s.relays[0]; primary.link == nil || !primary.link.isQueued {
+		// A dial that waits for the subscriber's own host is no failure of the primary, nor is a path that has failed since.
+		if primary := s.relays[0]; (primary.link == nil || !primary.link.isQueued) && slices.ContainsFunc(s.relays, s.isAnswering) {
 			s.recordLoss(overdue.lateAt, overdue.after, overdue.first, overdue.last, loss.lastFault)
 		}
 	}
 	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.pollDeadline(end); epoch, end = s.getClaimEpoch() {
 		s.emitClaim()
 	}
+}
+
+func (s *Subscription) isAnswering(relay *relayState) bool {
+	return relay.isOpen() && (!relay.link.isAwaitingResponse() || s.now.Sub(relay.getWaitStart()) < relay.link.responseTimeout)
 }
 
 // getClaimEpoch returns the epoch that the next Claim belongs to, or 0 before the network's launch, and its end.

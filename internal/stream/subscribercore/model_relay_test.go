@@ -24,6 +24,8 @@ type behavior struct {
 	liveDelay, repairDelay, closeAfter time.Duration
 	deniesRepairs, claimsToBeBehind    bool
 	ignoresRepairs                     bool
+	// lostRepairCount is the number of further repaired batches that the relay omits.
+	lostRepairCount int
 }
 
 type modelRelay struct {
@@ -237,6 +239,9 @@ func (r *modelRelay) answerRepair(connection *modelConnection, request Action) {
 		end.Head = request.After
 	} else if !r.deniesRepairs {
 		for _, header := range m.listBatches(max(request.After, r.retainedAfter), request.Until) {
+			if r.lostRepairCount--; r.lostRepairCount >= 0 {
+				continue
+			}
 			connection.lastRepair = connection.lastRepair.Add(r.repairDelay)
 			m.schedule(connection.lastRepair, func() { r.sendEvent(connection, LinkEvent{Kind: LinkRepairData, Header: header}, 0) })
 		}

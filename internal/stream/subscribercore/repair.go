@@ -29,6 +29,9 @@ type repairState struct {
 	// exhaustedUntil is the position up to which the relay has given all that it has, or was unreachable. A range is a
 	// gap once every relay is exhausted for it.
 	exhaustedUntil protocol.Sequence
+	// A relay that has supplied a missing batch is asked a second time for what it omits, which it was up to repeatedUntil.
+	hasSupplied   bool
+	repeatedUntil protocol.Sequence
 	// readyAt is since when the relay could have answered, and progressAt its last useful answer.
 	readyAt, progressAt time.Time
 
@@ -58,7 +61,7 @@ func (r *repairState) forgetAbove(sequence protocol.Sequence) {
 func (s *Subscription) recordRepairProgress(relay *relayState, event LinkEvent, isFirstCopy bool) {
 	repair := &relay.repair
 	if event.Kind == LinkRepairData {
-		s.repairedAt = s.now
+		s.repairedAt, repair.hasSupplied = s.now, repair.hasSupplied || isFirstCopy
 	}
 	switch {
 	case event.Kind == LinkDequeued, event.Kind == LinkAck && relay.link.fault != FaultInvalid,
@@ -77,6 +80,9 @@ func (s *Subscription) recordRepairProgress(relay *relayState, event LinkEvent, 
 		if event.Head < until {
 			repair.forgetAbove(repair.exhaustedUntil) // The later answers say nothing about this range.
 			s.recordRepairFailure(relay)
+		} else if repair.hasSupplied && s.GetHead() < until && repair.repeatedUntil < until { // An honest relay may lose a frame too.
+			repair.repeatedUntil = max(until, repair.requestedUntil)
+			repair.forgetAbove(repair.exhaustedUntil)
 		} else {
 			repair.exhaustedUntil = max(repair.exhaustedUntil, until)
 		}

@@ -265,6 +265,27 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.advance(time.Minute)
 		require.Zero(t, m.getLostCount())
 	},
+	"own_outage_just_after_a_backups_batch_is_no_loss": func(t *testing.T, m *model) {
+		m.subscribe(Config{HasLiveBackup: true})
+		m.relays[0].setBehavior(behavior{isFrozen: true})
+		m.publishBatches(1, 100*time.Millisecond)
+		require.Len(t, m.listActions(ActionDeliver), 1)
+		m.setBehaviors(m.relays, behavior{isFrozen: true})
+		m.advance(2 * deadline)
+		require.Zero(t, m.getLostCount())
+	},
+	"only_useful_backup_loses_a_repair": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.setBehaviors(m.relays, behavior{dropRate: 0.7, deniesRepairs: true})
+		m.relays[1].setBehavior(behavior{dropRate: 0.7})
+		m.publishBatches(20, fastInterval)
+		m.advance(time.Second)
+		m.relays[1].lostRepairCount = 1
+		m.publishBatches(20, fastInterval)
+		m.advance(time.Minute)
+		require.Negative(t, m.relays[1].lostRepairCount)
+		m.requireNoGap()
+	},
 	"declared_gap_in_a_backlog_is_no_loss": func(t *testing.T, m *model) {
 		m.publishBatches(10, time.Second)
 		m.advance(2 * deadline)

@@ -187,9 +187,14 @@ export function settleLoss(core: Core): void {
   const { loss } = core;
   while (loss.pending[0] && core.pollDeadline(loss.pending[0].dueAt)) {
     const { lateAt, header } = loss.pending.shift()!;
-    recordLoss(core, lateAt, header, loss.lastFault);
+    // A path that has failed since is no failure of the primary.
+    if (core.relays.some((relay) => isAnswering(core, relay))) recordLoss(core, lateAt, header, loss.lastFault);
   }
   for (let claimed = getClaimEpoch(core); claimed && core.pollDeadline(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
+}
+
+function isAnswering(core: Core, { link, isOpen, heardAt }: RelayState): boolean {
+  return link !== undefined && isOpen && (!link.isAwaitingResponse || core.now - Math.max(link.requestedAt, heardAt) < link.responseTimeout);
 }
 
 /** Returns the epoch that the next Claim belongs to, or undefined before the network's launch. */

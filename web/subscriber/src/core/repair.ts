@@ -23,6 +23,9 @@ export class RepairState {
   requestedUntil: Sequence = 0n;
   /** Up to here the relay has given all that it has, or was unreachable. A range is a gap once every relay is exhausted for it. */
   exhaustedUntil: Sequence = 0n;
+  /** A relay that has supplied a missing batch is asked a second time for what it omits, which it was up to repeatedUntil. */
+  hasSupplied = false;
+  repeatedUntil: Sequence = 0n;
   /** Since when the relay could have answered. */
   readyAt = distantPast;
   /** The relay's last useful answer. */
@@ -66,6 +69,7 @@ export function recordRepairProgress(core: Core, relay: LinkedRelay, event: Link
       return;
     case LinkEventKind.RepairData:
       core.repairedAt = core.now;
+      repair.hasSupplied ||= isFirstCopy;
       if (isFirstCopy && event.header.firstSequence <= core.head) repair.progressAt = core.now;
       if (isFirstCopy && event.header.firstSequence <= getHigher(core.head, repair.failedUntil)) repair.clearFailure();
       return;
@@ -82,6 +86,10 @@ function completeRequest(core: Core, relay: LinkedRelay, relayHead: Sequence): v
   if (relayHead < request.until) {
     repair.forgetAbove(repair.exhaustedUntil); // The later answers say nothing about this range.
     recordRepairFailure(core, relay);
+  } else if (repair.hasSupplied && core.head < request.until && repair.repeatedUntil < request.until) {
+    // An honest relay may lose a frame too.
+    repair.repeatedUntil = getHigher(request.until, repair.requestedUntil);
+    repair.forgetAbove(repair.exhaustedUntil);
   } else {
     repair.exhaustedUntil = getHigher(repair.exhaustedUntil, request.until);
   }
