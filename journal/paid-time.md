@@ -79,3 +79,6 @@ A standing levy up to a target needs a constant and changes every payment. Charg
 ## What it deletes
 
 The relay's stop tracker and heartbeat file, and the node's conversion of stops. The old rules are frozen in `state/pay/legacy`, behind the interface in `state/pay`, with their traces unchanged.
+
+The publisher keeps one set of slots for each relay and stream, in place of five lists of periods (routed, former, ended, stored and reported) with their own expiry and bounds. That removed 135 lines.
+It now forgets service 144 epochs before the earliest listed outage, where it kept a relay's last 16 periods for ever. Only a restore from an older backup can tell.

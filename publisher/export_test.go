@@ -36,7 +36,7 @@ func (p *Publisher) CountServiceAfter(id StreamID, limit time.Time) (count int) 
 	p.mutex.RLock()
 	served := p.streams[id]
 	p.mutex.RUnlock()
-	for _, period := range served.listService() {
+	for _, period := range served.takeService() {
 		if period.End.After(limit) {
 			count++
 		}
@@ -49,7 +49,7 @@ func (p *Publisher) ListServingRelays(id StreamID) (relayIDs []uint32) {
 	p.mutex.RLock()
 	served := p.streams[id]
 	p.mutex.RUnlock()
-	for _, period := range served.listService() {
+	for _, period := range served.takeService() {
 		relayIDs = append(relayIDs, uint32(period.Relay))
 	}
 	return relayIDs
@@ -66,7 +66,7 @@ func (p *Publisher) PauseRoutes() (resume func()) {
 
 // ListServiceStarts returns the start of each of the stream's periods of service.
 func (p *Publisher) ListServiceStarts(id StreamID) (starts []time.Time) {
-	for _, period := range p.findPublishedStream(id).listService() {
+	for _, period := range p.findPublishedStream(id).takeService() {
 		starts = append(starts, period.Start)
 	}
 	return starts

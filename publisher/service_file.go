@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"os"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/durable"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
@@ -25,16 +25,16 @@ type serviceFile struct {
 }
 
 type storedPeriod struct {
-	RelayID   protocol.RelayID `json:"relay_id"`
-	StartMs   int64            `json:"start_ms"`
-	EndMs     int64            `json:"end_ms"`
-	StreamIDs []uint32         `json:"stream_ids"`
+	RelayID   uint32   `json:"relay_id"`
+	StartMs   int64    `json:"start_ms"`
+	EndMs     int64    `json:"end_ms"`
+	StreamIDs []uint32 `json:"stream_ids"`
 }
 
-func readServiceFile(path string) (serviceRecords, error) {
+func readServiceFile(path string) (serviceLog, error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return serviceRecords{}, nil
+		return serviceLog{}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -45,15 +45,15 @@ func readServiceFile(path string) (serviceRecords, error) {
 	if file.FormatVersion != serviceFormatVersion {
 		return nil, fmt.Errorf("service file %s has format_version %d, expected %d", path, file.FormatVersion, serviceFormatVersion)
 	}
-	records := serviceRecords{}
+	service := serviceLog{}
 	for _, period := range file.Periods {
-		records[serviceKey{period.RelayID, period.StartMs, period.EndMs}] = period.StreamIDs
+		service.addRecords(&apiv1.ServiceRecord{RelayId: period.RelayID, Period: &apiv1.Period{StartMs: period.StartMs, EndMs: period.EndMs}, StreamIds: period.StreamIDs})
 	}
-	return records, nil
+	return service, nil
 }
 
 // writeServiceFile removes the file when records is empty.
-func writeServiceFile(path string, records serviceRecords) error {
+func writeServiceFile(path string, records []*apiv1.ServiceRecord) error {
 	if len(records) == 0 {
 		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -61,8 +61,8 @@ func writeServiceFile(path string, records serviceRecords) error {
 		return nil
 	}
 	file := serviceFile{FormatVersion: serviceFormatVersion}
-	for _, key := range records.listKeys()[:min(len(records), maxStoredPeriods)] {
-		file.Periods = append(file.Periods, storedPeriod{key.relay, key.startMs, key.endMs, records[key]})
+	for _, record := range records[:min(len(records), maxStoredPeriods)] {
+		file.Periods = append(file.Periods, storedPeriod{record.RelayId, record.Period.StartMs, record.Period.EndMs, record.StreamIds})
 	}
 	content, _ := json.Marshal(file) // Integers always marshal.
 	return durable.WriteFile(path, content)

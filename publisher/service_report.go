@@ -1,10 +1,8 @@
 package publisher
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -15,86 +13,66 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
-// minFormerServicePeriods is the number of the latest periods in stream.formerService that never expire.
-const minFormerServicePeriods = 64
+// serviceRetentionEpochs is how long service is kept that precedes every listed outage. A restored ledger's outage starts at
+// the time of its backup.
+const serviceRetentionEpochs = 144
 
-type serviceKey struct {
-	relay          protocol.RelayID
-	startMs, endMs int64
-}
+type servicePosition struct{ relayID, streamID uint32 }
 
-type servicePosition struct {
-	relay    protocol.RelayID
-	streamID uint32
-}
+// serviceLog has the network time in which each relay served each stream, also after either has left the routes.
+type serviceLog map[servicePosition]timeset.Set
 
-// serviceRecords lists, in ascending order, the streams that a relay served throughout a period.
-type serviceRecords map[serviceKey][]uint32
-
-// listKeys returns the oldest period first.
-func (r serviceRecords) listKeys() []serviceKey {
-	return slices.SortedFunc(maps.Keys(r), func(left, right serviceKey) int { return cmp.Compare(left.startMs, right.startMs) })
-}
-
-// addOverlaps adds the parts of served that lie within outages.
-func (r serviceRecords) addOverlaps(served serviceKey, outages []*apiv1.Period, streamIDs ...uint32) {
-	for _, outage := range outages {
-		if key := (serviceKey{served.relay, max(served.startMs, outage.GetStartMs()), min(served.endMs, outage.GetEndMs())}); key.startMs < key.endMs {
-			r[key] = append(r[key], streamIDs...)
+func (l serviceLog) addRecords(records ...*apiv1.ServiceRecord) {
+	for _, record := range records {
+		for _, streamID := range record.StreamIds {
+			position := servicePosition{record.RelayId, streamID}
+			l[position] = l[position].Add(record.Period.StartMs, record.Period.EndMs)
 		}
 	}
 }
 
-// serviceMemory keeps the service of relays and streams that have left the routes, which a stream's core forgets.
-type serviceMemory struct{ routed, ended serviceRecords }
-
-// update takes the present routes' service, and forgets whatever lies outside outages.
-func (m *serviceMemory) update(routed serviceRecords, outages []*apiv1.Period) {
-	isRouted := map[servicePosition]bool{}
-	for served, streamIDs := range routed {
-		for _, streamID := range streamIDs {
-			isRouted[servicePosition{served.relay, streamID}] = true
-		}
+// addPeriod widens the period to whole slots, as the ledger does. Streams then share their records, and a relay has at most one
+// for two slots, however often it reconnects.
+func (l serviceLog) addPeriod(position servicePosition, startMs, endMs int64, slots timeset.Slots) {
+	if startMs < endMs {
+		l[position] = l[position].Add(slots.Widen(startMs, endMs))
 	}
-	ended := serviceRecords{}
-	for served, streamIDs := range m.ended {
-		ended.addOverlaps(served, outages, streamIDs...)
-	}
-	for served, streamIDs := range m.routed {
-		for _, streamID := range streamIDs {
-			if !isRouted[servicePosition{served.relay, streamID}] {
-				ended.addOverlaps(served, outages, streamID)
-			}
-		}
-	}
-	m.routed, m.ended = routed, ended
 }
 
-// saveService keeps the service in the ledger's recent outages, and in one that may be in progress.
-func (p *Publisher) saveService() {
-	isCurrent := p.view.IsConnected() && p.getNetworkTime().Sub(p.getCachedTime()) < maxStatusAge
-	status := p.view.GetSnapshot().Status
-	outages := status.GetUnobservedPeriods()
-	possibleOutages := append(slices.Clone(outages), &apiv1.Period{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64})
-	if isCurrent {
-		p.expireService(time.UnixMilli(possibleOutages[0].GetStartMs()))
-	} else {
-		outages = possibleOutages
-	}
-	p.state.serviceMemory.update(p.collectRoutedService(outages), possibleOutages)
-	if p.state.servicePath == "" {
-		return
-	}
-	records := p.collectService(outages)
-	if isCurrent {
-		// A ledger that has just returned lists its outage only after its next seal.
-		for served, streamIDs := range p.state.storedService {
-			records.addOverlaps(served, []*apiv1.Period{{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64}}, streamIDs...)
+func (l serviceLog) dropBefore(timeMs int64) {
+	for position, times := range l {
+		if l[position] = times.DropBefore(timeMs); times.GetEnd() <= timeMs {
+			delete(l, position)
 		}
 	}
-	if err := writeServiceFile(p.state.servicePath, records); err != nil {
-		p.config.Logger.Warn("cannot save the service file", "path", p.state.servicePath, "error", err)
+}
+
+// listRecords returns the service within outages that omitted lacks. Each position's first period precedes any second one, so
+// that a relay with many delays no other.
+func (l serviceLog) listRecords(outages timeset.Set, omitted serviceLog) (records []*apiv1.ServiceRecord) {
+	type recordKey [4]int64 // The period's index, start and end, and the relay.
+	streamIDs := map[recordKey][]uint32{}
+	for position, times := range l {
+		index := int64(0)
+		for startMs, endMs := range times.Intersect(outages).Subtract(omitted[position]).IterateIntervals() {
+			key := recordKey{index, startMs, endMs, int64(position.relayID)}
+			streamIDs[key], index = append(streamIDs[key], position.streamID), index+1
+		}
 	}
+	for _, key := range slices.SortedFunc(maps.Keys(streamIDs), func(left, right recordKey) int { return slices.Compare(left[:], right[:]) }) {
+		slices.Sort(streamIDs[key])
+		for ids := range slices.Chunk(streamIDs[key], traffic.MaxReportSize) {
+			records = append(records, &apiv1.ServiceRecord{RelayId: uint32(key[3]), Period: &apiv1.Period{StartMs: key[1], EndMs: key[2]}, StreamIds: ids})
+		}
+	}
+	return records
+}
+
+func unitePeriods(periods []*apiv1.Period) (times timeset.Set) {
+	for _, period := range periods {
+		times = times.Add(period.GetStartMs(), period.GetEndMs())
+	}
+	return times
 }
 
 // reportService tells the ledger which relays served in the outages that it lists, so that they are paid for that time.
@@ -103,7 +81,7 @@ func (p *Publisher) reportService() {
 	for range traffic.IterateTicks(p.lifetime, p.epochLength) {
 		outages := p.view.GetSnapshot().Status.GetUnobservedPeriods() // saveService must not have an older list.
 		p.saveService()
-		if err := p.submitChangedService(p.lifetime, outages); err != nil {
+		if err := p.submitService(p.lifetime, p.epochLength, outages); err != nil {
 			p.config.Logger.Debug("service report failed; a later tick repeats it", "error", err)
 		}
 	}
@@ -111,19 +89,40 @@ func (p *Publisher) reportService() {
 
 // reportLastService runs after reportService has ended. A closed stream has no later publisher that could report for it.
 func (p *Publisher) reportLastService() {
-	ctx, cancel := context.WithTimeout(context.Background(), publishercore.ProgressTimeout)
-	defer cancel()
-	if err := p.submitChangedService(ctx, p.view.GetSnapshot().Status.GetUnobservedPeriods()); err != nil {
+	if err := p.submitService(context.Background(), publishercore.ProgressTimeout, p.view.GetSnapshot().Status.GetUnobservedPeriods()); err != nil {
 		p.config.Logger.Warn("cannot report the relays' service during a ledger outage", "error", err)
 	}
 }
 
-func (p *Publisher) submitChangedService(ctx context.Context, outages []*apiv1.Period) error {
-	ctx, cancel := context.WithTimeout(ctx, p.epochLength)
+func (p *Publisher) submitService(ctx context.Context, timeout time.Duration, outages []*apiv1.Period) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return p.state.reportedService.submitRecords(p.collectService(outages), outages, func(report *apiv1.ReportService) error {
-		return p.submitAction(ctx, report)
-	})
+	return p.state.reportedService.submitRecords(p.state.service, outages, func(report *apiv1.ReportService) error { return p.submitAction(ctx, report) })
+}
+
+// saveService takes the streams' service, and stores what lies in the ledger's recent outages, or in one that may be in progress.
+func (p *Publisher) saveService() {
+	snapshot, now, networkTime := p.view.GetSnapshot(), time.Now(), p.getNetworkTime()
+	status, service := snapshot.Status, p.state.service
+	slots := timeset.NewSlots(snapshot.Parameters, status.GetLaunchTimeMs())
+	for _, served := range p.takeServedStreams() {
+		for _, period := range served.takeService() {
+			start, end := networkTime.Add(period.Start.Sub(now)), networkTime.Add(period.End.Sub(now))
+			service.addPeriod(servicePosition{uint32(period.Relay), uint32(served.id)}, start.UnixMilli(), end.UnixMilli(), slots)
+		}
+	}
+	outages := unitePeriods(status.GetUnobservedPeriods())
+	possibleOutages := outages.Union(timeset.New(status.GetTimeMs(), timeset.Forever))
+	service.dropBefore(possibleOutages[0] - serviceRetentionEpochs*p.epochLength.Milliseconds())
+	// A ledger that has just returned lists its outage only after its next seal.
+	if !p.view.IsConnected() || networkTime.Sub(protocol.Timestamp(status.GetTimeMs()).Time()) >= maxStatusAge || p.state.storedUntilMs > status.GetTimeMs() {
+		outages = possibleOutages
+	}
+	if path := p.state.servicePath; path != "" {
+		if err := writeServiceFile(path, service.listRecords(outages, nil)); err != nil {
+			p.config.Logger.Warn("cannot save the service file", "path", path, "error", err)
+		}
+	}
 }
 
 // takeServedStreams returns the routed streams, and those that have left the routes since the last call.
@@ -135,147 +134,37 @@ func (p *Publisher) takeServedStreams() []*stream {
 	return streams
 }
 
-// keepFormerService copies the periods of the relays that route omits, because the core forgets them.
-func (s *stream) keepFormerService(route publishercore.Route) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, period := range s.core.ListService() {
-		if !slices.Contains(route.Relays, period.Relay) {
-			s.formerService = append(s.formerService, period)
-		}
-	}
-}
-
-// expireService forgets the streams' periods that ended before cutoff, which is network time.
-func (p *Publisher) expireService(cutoff time.Time) {
-	localCutoff := time.Now().Add(cutoff.Sub(p.getNetworkTime()))
-	p.mutex.RLock()
-	streams := slices.Collect(maps.Values(p.streams))
-	p.mutex.RUnlock()
-	for _, served := range streams {
-		served.mutex.Lock()
-		served.core.ExpireService(localCutoff)
-		served.formerService = publishercore.DeleteExpiredPeriods(served.formerService, localCutoff, minFormerServicePeriods)
-		served.mutex.Unlock()
-	}
-}
-
-func (s *stream) listService() (periods []publishercore.ServicePeriod) {
-	s.applyEvent(func(time.Time) { periods = append(s.core.ListService(), s.formerService...) })
+func (s *stream) takeService() (periods []publishercore.ServicePeriod) {
+	s.applyEvent(func(time.Time) { periods = s.core.TakeService() })
 	return s.publisher.pauses.subtractPauses(periods)
-}
-
-func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords {
-	records, streams := serviceRecords{}, p.takeServedStreams()
-	if len(outages) == 0 {
-		return records
-	}
-	now, networkTime := time.Now(), p.getNetworkTime()
-	snapshot := p.view.GetSnapshot()
-	slots := timeset.NewSlots(snapshot.Parameters, snapshot.Status.GetLaunchTimeMs())
-	for _, stream := range streams {
-		var periods []serviceKey
-		for _, period := range stream.listService() {
-			start, end := networkTime.Add(period.Start.Sub(now)), networkTime.Add(period.End.Sub(now))
-			periods = append(periods, serviceKey{period.Relay, start.UnixMilli(), end.UnixMilli()})
-		}
-		records.addStream(uint32(stream.id), periods, slots, outages)
-	}
-	return records
-}
-
-// addStream widens periods to whole slots, as the ledger does. Streams then share their records, and a relay has at most one
-// for two slots, however often it reconnects.
-func (r serviceRecords) addStream(streamID uint32, periods []serviceKey, slots timeset.Slots, outages []*apiv1.Period) {
-	timesByRelay := map[protocol.RelayID]timeset.Set{}
-	for _, served := range periods {
-		if served.startMs < served.endMs {
-			timesByRelay[served.relay] = timesByRelay[served.relay].Add(slots.Widen(served.startMs, served.endMs))
-		}
-	}
-	for relayID, times := range timesByRelay {
-		for startMs, endMs := range times.IterateIntervals() {
-			r.addOverlaps(serviceKey{relayID, startMs, endMs}, outages, streamID)
-		}
-	}
-}
-
-// collectService returns the evidence as of the last saveService.
-func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
-	records := serviceRecords{}
-	for _, source := range []serviceRecords{p.state.serviceMemory.routed, p.state.serviceMemory.ended, p.state.storedService} {
-		for served, streamIDs := range source {
-			records.addOverlaps(served, outages, streamIDs...)
-		}
-	}
-	for _, streamIDs := range records {
-		slices.Sort(streamIDs)
-	}
-	return records
 }
 
 // serviceProgress is what the ledger has acknowledged since lastOutage ended. Repeats would use up the publisher's free fee units.
 type serviceProgress struct {
-	lastOutage      *apiv1.Period
-	reportedUntilMs map[servicePosition]int64
+	lastOutage *apiv1.Period
+	reported   serviceLog
 }
 
-// submitRecords passes submit the records that end after the acknowledged ones. A new outage repeats all of them, because a
-// restore may have lost their reports.
-func (s *serviceProgress) submitRecords(records serviceRecords, outages []*apiv1.Period, submit func(*apiv1.ReportService) error) error {
+// submitRecords passes submit what the ledger has not acknowledged. A new outage repeats everything, because a restore may have
+// lost the reports.
+func (s *serviceProgress) submitRecords(service serviceLog, outages []*apiv1.Period, submit func(*apiv1.ReportService) error) error {
 	if len(outages) == 0 {
 		*s = serviceProgress{}
 		return nil
 	}
 	if lastOutage := outages[len(outages)-1]; !lastOutage.EqualVT(s.lastOutage) {
-		*s = serviceProgress{lastOutage, map[servicePosition]int64{}}
+		*s = serviceProgress{lastOutage, serviceLog{}}
 	}
-	for _, report := range newServiceReports(s.listRounds(records)) {
-		if err := submit(report); err != nil {
+	for records := service.listRecords(unitePeriods(outages), s.reported); len(records) > 0; {
+		count := 0
+		for streamCount := 0; count < len(records) && streamCount+len(records[count].StreamIds) <= traffic.MaxReportSize; count++ {
+			streamCount += len(records[count].StreamIds)
+		}
+		if err := submit(&apiv1.ReportService{Records: records[:count]}); err != nil {
 			return err
 		}
-		for _, record := range report.Records {
-			for _, streamID := range record.StreamIds {
-				position := servicePosition{protocol.RelayID(record.RelayId), streamID}
-				s.reportedUntilMs[position] = max(s.reportedUntilMs[position], record.Period.EndMs)
-			}
-		}
+		s.reported.addRecords(records[:count]...)
+		records = records[count:]
 	}
 	return nil
-}
-
-// listRounds gives each position's next unreported period to each round, so that a relay with many delays no other. It takes
-// the oldest first, because the ledger may ignore time before a period that it has credited.
-func (s *serviceProgress) listRounds(records serviceRecords) (rounds []serviceRecords) {
-	roundCounts := map[servicePosition]int{}
-	for _, key := range records.listKeys() {
-		for _, streamID := range records[key] {
-			position := servicePosition{key.relay, streamID}
-			if key.endMs <= s.reportedUntilMs[position] {
-				continue
-			}
-			index := roundCounts[position]
-			if roundCounts[position]++; index == len(rounds) {
-				rounds = append(rounds, serviceRecords{})
-			}
-			rounds[index][key] = append(rounds[index][key], streamID)
-		}
-	}
-	return rounds
-}
-
-func newServiceReports(rounds []serviceRecords) (reports []*apiv1.ReportService) {
-	streamCount := traffic.MaxReportSize
-	for _, records := range rounds {
-		for _, key := range records.listKeys() {
-			for ids := range slices.Chunk(records[key], traffic.MaxReportSize) {
-				if streamCount += len(ids); streamCount > traffic.MaxReportSize {
-					reports, streamCount = append(reports, new(apiv1.ReportService)), len(ids)
-				}
-				report := reports[len(reports)-1]
-				report.Records = append(report.Records, &apiv1.ServiceRecord{RelayId: uint32(key.relay), Period: &apiv1.Period{StartMs: key.startMs, EndMs: key.endMs}, StreamIds: ids})
-			}
-		}
-	}
-	return reports
 }

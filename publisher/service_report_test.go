@@ -11,21 +11,13 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
-func TestServiceOutlastsItsRouteUntilTheOutageExpires(t *testing.T) {
-	var memory serviceMemory
-	outages := []*apiv1.Period{{StartMs: 100, EndMs: 200}}
-	memory.update(serviceRecords{{1, 100, 190}: {7, 8}, {2, 100, 180}: {7}}, outages)
-	// Stream 8 is closed, and relay 2 has left stream 7.
-	for range 2 {
-		memory.update(serviceRecords{{1, 100, 200}: {7}}, outages)
-		require.Equal(t, serviceRecords{{1, 100, 190}: {8}, {2, 100, 180}: {7}}, memory.ended)
-	}
-	memory.update(serviceRecords{}, []*apiv1.Period{{StartMs: 900, EndMs: 1000}})
-	require.Empty(t, memory.ended)
+func TestServiceExpiresByWholePeriods(t *testing.T) {
+	service := serviceLog{{1, 7}: {100, 200, 300, 400}, {2, 7}: {100, 180}}
+	service.dropBefore(350)
+	require.Equal(t, serviceLog{{1, 7}: {300, 400}}, service)
 }
 
 // meteredLedger has the free fee units of a publisher of one stream.
@@ -53,12 +45,12 @@ func TestManyPeriodsOfServiceFitTheFreeFeeUnits(t *testing.T) {
 	const startMs, periodCount = 1_800_000_000_000, 4096
 	outages := []*apiv1.Period{{StartMs: startMs, EndMs: startMs + (periodCount+1)*1000}}
 	// jitterMs is the error of the conversion to network time. Relay 2 serves only after the last period of relay 1.
-	listRecords := func(jitterMs int64) serviceRecords {
-		records := serviceRecords{{2, startMs + periodCount*1000, outages[0].EndMs}: {7}}
+	service := serviceLog{{2, 7}: {startMs + periodCount*1000, outages[0].EndMs}}
+	listRecords := func(jitterMs int64) serviceLog {
 		for index := range int64(periodCount) {
-			records[serviceKey{1, startMs + index*1000 + jitterMs, startMs + index*1000 + 900 + jitterMs}] = []uint32{7}
+			service[servicePosition{1, 7}] = service[servicePosition{1, 7}].Add(startMs+index*1000+jitterMs, startMs+index*1000+900)
 		}
-		return records
+		return service
 	}
 	var progress serviceProgress
 	ledger := &meteredLedger{servedMs: map[uint32]int64{}, untilMs: map[uint32]int64{}}
@@ -74,7 +66,7 @@ func TestManyPeriodsOfServiceFitTheFreeFeeUnits(t *testing.T) {
 
 func TestServiceIsReportedAgainAfterANewOutage(t *testing.T) {
 	var progress serviceProgress
-	records, reportCount := serviceRecords{{1, 100, 200}: {7}}, 0
+	records, reportCount := serviceLog{{1, 7}: {100, 200}}, 0
 	countReport := func(*apiv1.ReportService) error { reportCount++; return nil }
 	outages := []*apiv1.Period{{StartMs: 100, EndMs: 200}, {StartMs: 300, EndMs: 400}}
 	for index, outageCount := range []int{1, 1, 2, 2} {
@@ -88,15 +80,13 @@ func TestReconnectionsInAnOutageFitTheFreeFeeUnits(t *testing.T) {
 	const startMs, outageSeconds = 1_800_000_000_000, 80
 	outages := []*apiv1.Period{{StartMs: startMs, EndMs: startMs + outageSeconds*1000}}
 	for _, downSeconds := range []int64{0, 1} {
-		records := serviceRecords{}
+		records, slots := serviceLog{}, timeset.NewSlots(genesis.NewParameters(30*time.Second), startMs)
 		for streamID := range int64(30) {
-			var periods []serviceKey
 			for second := int64(0); second < outageSeconds; second += 1 + downSeconds {
-				for relayID := range protocol.RelayID(10) {
-					periods = append(periods, serviceKey{relayID + 1, startMs + second*1000 + 100 + streamID, startMs + second*1000 + 900 + streamID})
+				for relayID := range uint32(10) {
+					records.addPeriod(servicePosition{relayID + 1, uint32(streamID + 1)}, startMs+second*1000+100+streamID, startMs+second*1000+900+streamID, slots)
 				}
 			}
-			records.addStream(uint32(streamID+1), periods, timeset.NewSlots(genesis.NewParameters(30*time.Second), startMs), outages)
 		}
 		ledger := &meteredLedger{servedMs: map[uint32]int64{}, untilMs: map[uint32]int64{}}
 		require.NoError(t, new(serviceProgress).submitRecords(records, outages, ledger.submitReport))

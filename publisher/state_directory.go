@@ -21,15 +21,15 @@ type stateDirectory struct {
 	lockID uint64
 	// Each path is empty when its file is not in use.
 	routeCachePath, servicePath string
-	// storedService is what earlier processes saw of a ledger outage. Only reportService uses it and the next two fields.
-	storedService   serviceRecords
+	// service includes what earlier processes saw of a ledger outage, until storedUntilMs. Only reportService uses these fields.
+	service         serviceLog
+	storedUntilMs   int64
 	reportedService serviceProgress
-	serviceMemory   serviceMemory
 }
 
 // openStateDirectory fails only when another process has locked path. An empty path stores nothing.
 func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, error) {
-	d := &stateDirectory{logger: logger, lockID: rand.Uint64()}
+	d := &stateDirectory{logger: logger, lockID: rand.Uint64(), service: serviceLog{}}
 	if path == "" {
 		return d, nil
 	}
@@ -42,10 +42,13 @@ func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, erro
 		return nil, fmt.Errorf("another publisher uses state directory %s", path)
 	}
 	d.lock, d.lockID, d.routeCachePath = lock, cmp.Or(computeLockID(lock), d.lockID), filepath.Join(path, "routes")
-	if records, err := readServiceFile(filepath.Join(path, serviceFileName)); err != nil {
+	if service, err := readServiceFile(filepath.Join(path, serviceFileName)); err != nil {
 		logger.Warn("continuing without the service file; delete it to have it written again", "error", err)
 	} else {
-		d.servicePath, d.storedService = filepath.Join(path, serviceFileName), records
+		d.servicePath, d.service = filepath.Join(path, serviceFileName), service
+	}
+	for _, times := range d.service {
+		d.storedUntilMs = max(d.storedUntilMs, times.GetEnd())
 	}
 	return d, nil
 }

@@ -23,5 +23,5 @@ func TestUnusableStateDirectoryIsOnlyAWarning(t *testing.T) {
 func TestVersion1ServiceFileOpens(t *testing.T) {
 	records, err := readServiceFile("testdata/service-v1.json")
 	require.NoError(t, err)
-	require.Equal(t, serviceRecords{{3, 1_800_000_000_000, 1_800_000_060_000}: {1, 7}}, records)
+	require.Equal(t, serviceLog{{3, 1}: {1_800_000_000_000, 1_800_000_060_000}, {3, 7}: {1_800_000_000_000, 1_800_000_060_000}}, records)
 }

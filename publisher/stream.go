@@ -34,8 +34,6 @@ type stream struct {
 	heldRelays []protocol.RelayID
 	// progress, when not nil, is closed at the core's next progress.
 	progress chan struct{}
-	// formerService holds the periods of relays that have left the route, oldest departure first.
-	formerService []publishercore.ServicePeriod
 }
 
 // applyEvent calls event, which may use the core, and executes the resulting actions.
@@ -189,7 +187,6 @@ func (s *stream) waitForConfirmation(ctx context.Context, head Sequence) (err er
 
 // setRoute applies route, whose relays are the keys of links.
 func (s *stream) setRoute(route publishercore.Route, links map[protocol.RelayID]*link) {
-	s.keepFormerService(route)
 	s.applyEvent(func(now time.Time) {
 		for relay, link := range s.links {
 			if links[relay] == nil {

@@ -2,6 +2,7 @@ package publishercore
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -60,9 +61,9 @@ type feed struct {
 	// pinged is the last message for which the relay has been asked for an immediate Ack.
 	pinged protocol.Sequence
 
-	// isServing means that the next Ack extends the last period of service.
+	// isServing means that the next Ack extends service, the relay's latest period.
 	isServing bool
-	service   []ServicePeriod
+	service   ServicePeriod
 	// redialDelay moves the start of the next period back.
 	redialDelay time.Duration
 
@@ -95,6 +96,11 @@ func (s *Stream) SetRoute(now time.Time, route Route) {
 	feeds := make([]*feed, len(route.Relays))
 	for index, relay := range route.Relays {
 		feeds[index] = cmp.Or(s.findFeed(relay), &feed{relay: relay})
+	}
+	for _, feed := range s.feeds {
+		if !slices.Contains(feeds, feed) {
+			s.endService(feed)
+		}
 	}
 	if route.Secret != s.route.Secret {
 		s.values.markOverdue() // Issuers keep a replaced secret only for the retention time.
@@ -176,7 +182,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
 	}
 	if feed.followsRun {
-		feed.recordService(now)
+		s.recordService(now, feed)
 	}
 	s.skipEarlierRuns(feed)
 	if feed.followsRun && head > feed.acknowledged {

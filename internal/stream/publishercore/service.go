@@ -1,19 +1,9 @@
 package publishercore
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-)
-
-const (
-	// minServicePeriods is the number of a relay's latest periods that never expire. A restored ledger's outage starts
-	// at the time of its backup.
-	minServicePeriods = 16
-	// maxServicePeriods bounds the memory and the reports that a relay can cause by reconnecting throughout an outage.
-	maxServicePeriods = 4096
 )
 
 // ServicePeriod is the time from a relay's first Ack of the run to its last Ack or Pong, with no failure between.
@@ -23,40 +13,24 @@ type ServicePeriod struct {
 	Start, End time.Time
 }
 
-func compareDurations(left, right ServicePeriod) int {
-	return cmp.Compare(left.End.Sub(left.Start), right.End.Sub(right.Start))
-}
-
-// DeleteExpiredPeriods deletes the periods that ended before cutoff, except among the last keptCount.
-func DeleteExpiredPeriods(periods []ServicePeriod, cutoff time.Time, keptCount int) []ServicePeriod {
-	olderCount := len(periods) - keptCount
-	if olderCount <= 0 {
-		return periods
-	}
-	unexpired := slices.DeleteFunc(periods[:olderCount], func(period ServicePeriod) bool { return period.End.Before(cutoff) })
-	return slices.Concat(unexpired, periods[olderCount:]) // The copy releases the larger array.
-}
-
-// ExpireService forgets periods that ended before cutoff, the start of the earliest outage that a report may cover.
-func (s *Stream) ExpireService(cutoff time.Time) {
-	for _, feed := range s.feeds {
-		feed.service = DeleteExpiredPeriods(feed.service, cutoff, minServicePeriods)
-	}
-}
-
-func (f *feed) recordService(now time.Time) {
-	if !f.isServing {
+func (s *Stream) recordService(now time.Time, feed *feed) {
+	if !feed.isServing {
 		start := now
-		if count := len(f.service); count > 0 {
-			start = now.Add(-min(f.redialDelay, now.Sub(f.service[count-1].End)))
+		if s.endService(feed); feed.hasServed() {
+			start = now.Add(-min(feed.redialDelay, now.Sub(feed.service.End)))
 		}
-		if len(f.service) == maxServicePeriods {
-			shortestIndex := slices.Index(f.service, slices.MinFunc(f.service, compareDurations))
-			f.service = slices.Delete(f.service, shortestIndex, shortestIndex+1)
-		}
-		f.isServing, f.redialDelay, f.service = true, 0, append(f.service, ServicePeriod{Relay: f.relay, Start: start})
+		feed.isServing, feed.redialDelay, feed.service = true, 0, ServicePeriod{Relay: feed.relay, Start: start}
 	}
-	f.service[len(f.service)-1].End = now
+	feed.service.End = now
+}
+
+func (f *feed) hasServed() bool { return !f.service.End.IsZero() }
+
+// endService keeps the feed's period for TakeService.
+func (s *Stream) endService(feed *feed) {
+	if feed.hasServed() {
+		s.endedService = append(s.endedService, feed.service)
+	}
 }
 
 // SetRedialDelay adds delay to the start of the next period of a relay that has served before. The relay may have
@@ -70,14 +44,15 @@ func (s *Stream) SetRedialDelay(relay protocol.RelayID, delay time.Duration) {
 // HandlePong extends the service of a relay that follows the run and has acknowledged every batch sent to it.
 func (s *Stream) HandlePong(now time.Time, relay protocol.RelayID) {
 	if feed := s.findFeed(relay); s.phase != phaseStopped && feed != nil && feed.isAttached() && feed.followsRun && !feed.isAwaitingAck() {
-		feed.recordService(now)
+		s.recordService(now, feed)
 	}
 }
 
-// ListService returns the recent periods of the stream's relays, on the driver's clock.
-func (s *Stream) ListService() (periods []ServicePeriod) {
+// TakeService returns each relay's latest period, and those that have ended since the last call, on the driver's clock.
+func (s *Stream) TakeService() (periods []ServicePeriod) {
 	for _, feed := range s.feeds {
-		periods = append(periods, feed.service...)
+		s.endService(feed)
 	}
+	periods, s.endedService = s.endedService, nil
 	return periods
 }

@@ -21,8 +21,9 @@ func TestPongExtendsOnlyTheServiceOfAnAttachedRelay(t *testing.T) {
 	for index := range 3 {
 		p.HandlePong(pongTime, getRelayID(index))
 	}
-	require.NotEmpty(t, p.ListService())
-	for _, period := range p.ListService() {
+	periods := p.TakeService()
+	require.NotEmpty(t, periods)
+	for _, period := range periods {
 		require.Equal(t, period.Relay == getRelayID(0), period.End.Equal(pongTime), "relay %d", period.Relay)
 	}
 }
@@ -37,7 +38,7 @@ func TestServiceAfterAReconnectionIncludesTheRedialDelay(t *testing.T) {
 		p.SetRedialDelay(getRelayID(0), delay)
 		p.connectRelays(0)
 		p.publishConfirmed("b")
-		periods := p.ListService()
+		periods := p.TakeService()
 		require.Equal(t, getRelayID(0), periods[1].Relay)
 		require.WithinDuration(t, periods[0].End.Add(expectedGap), periods[1].Start, 10*time.Millisecond, "delay %v", delay)
 	}
@@ -51,17 +52,8 @@ func TestServiceAfterARepeatedAttachIncludesTheRetransmissionWait(t *testing.T) 
 	p.publishConfirmed("b")
 	w.advanceTime(3 * time.Second)
 	p.links[0].isSilent = false
-	w.waitUntil(func() bool { return len(p.ListService()) > relayCount })
-	require.WithinDuration(t, w.now.Add(-3100*time.Millisecond), p.ListService()[1].Start, stepDuration)
-}
-
-// reconnectRepeatedly gives relay 0 count further periods of service.
-func reconnectRepeatedly(p *Stream, start time.Time, count int) {
-	feed := p.findFeed(getRelayID(0))
-	for index := range count {
-		feed.isServing = false
-		feed.recordService(start.Add(time.Duration(index+1) * time.Second))
-	}
+	w.waitUntil(func() bool { return len(p.endedService) > 0 })
+	require.WithinDuration(t, w.now.Add(-3100*time.Millisecond), p.TakeService()[1].Start, stepDuration)
 }
 
 func TestReconnectionsEraseNoService(t *testing.T) {
@@ -75,28 +67,17 @@ func TestReconnectionsEraseNoService(t *testing.T) {
 		p.connectRelays(0)
 		w.advanceTime(time.Second)
 	}
-	require.Len(t, p.ListService(), relayCount+reconnectionCount)
+	require.Len(t, p.TakeService(), relayCount+reconnectionCount)
+	require.Len(t, p.TakeService(), relayCount)
 }
 
-func TestExpiryKeepsReportableAndLatestService(t *testing.T) {
+func TestServiceOfARelayThatLeftIsTakenOnce(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
 	p.publishConfirmed("a")
-	reconnectRepeatedly(p.Stream, w.now, 100)
-	p.ExpireService(w.now.Add(51 * time.Second))
-	require.Len(t, p.ListService(), relayCount-1+50)
-	p.ExpireService(w.now.Add(time.Hour))
-	require.Len(t, p.ListService(), relayCount-1+minServicePeriods)
-}
-
-func TestServiceBeyondTheBoundLosesItsShortestPeriod(t *testing.T) {
-	w := newWorld(t)
-	p := w.startPublisher()
-	p.publishConfirmed("a")
-	w.advanceTime(time.Second)
-	p.publishConfirmed("b")
-	longest := p.ListService()[0]
-	reconnectRepeatedly(p.Stream, w.now, maxServicePeriods+10)
-	require.Len(t, p.ListService(), relayCount-1+maxServicePeriods)
-	require.Equal(t, longest, p.ListService()[0])
+	route := p.route
+	route.Relays = route.Relays[1:]
+	p.SetRoute(w.now, route)
+	require.Len(t, p.TakeService(), relayCount)
+	require.Len(t, p.TakeService(), relayCount-1)
 }

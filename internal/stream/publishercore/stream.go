@@ -130,6 +130,7 @@ type Stream struct {
 	hasBackpressure bool
 
 	ownRate, inheritedRate Rate
+	endedService           []ServicePeriod
 
 	maintainedAt time.Time
 	stopCause    error
@@ -314,7 +315,7 @@ func (s *Stream) End(now time.Time, cause error) {
 // HasEnded reports whether, after End, every relay has acknowledged the RunEnd, apart from those that the run never reached.
 func (s *Stream) HasEnded() bool {
 	return s.phase == phaseStopped || s.countFeeds(func(feed *feed) bool {
-		return !feed.hasRunEnd && (feed.state != feedDisconnected || len(feed.service) > 0)
+		return !feed.hasRunEnd && (feed.state != feedDisconnected || feed.hasServed())
 	}) == 0
 }
 

@@ -323,7 +323,7 @@ func TestServiceLeavesOutTheTimeOfASilentRelay(t *testing.T) {
 	p.connectRelays(0)
 	w.advanceTime(time.Minute + time.Second)
 	served := map[protocol.RelayID]time.Duration{}
-	for _, period := range p.ListService() {
+	for _, period := range p.TakeService() {
 		require.False(t, period.Start.Before(start))
 		served[period.Relay] += period.End.Sub(period.Start).Round(time.Second)
 	}
