@@ -153,6 +153,62 @@ func (StreamSort) EnumDescriptor() ([]byte, []int) {
 	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{1}
 }
 
+type ReductionCause int32
+
+const (
+	ReductionCause_REDUCTION_CAUSE_UNSPECIFIED ReductionCause = 0
+	ReductionCause_REDUCTION_CAUSE_CLOSED      ReductionCause = 1
+	ReductionCause_REDUCTION_CAUSE_UNDERFUNDED ReductionCause = 2
+	// The sponsor lowered the pay, or divided it among more positions.
+	ReductionCause_REDUCTION_CAUSE_LOWER_PAY     ReductionCause = 3
+	ReductionCause_REDUCTION_CAUSE_POSITION_LOST ReductionCause = 4
+)
+
+// Enum value maps for ReductionCause.
+var (
+	ReductionCause_name = map[int32]string{
+		0: "REDUCTION_CAUSE_UNSPECIFIED",
+		1: "REDUCTION_CAUSE_CLOSED",
+		2: "REDUCTION_CAUSE_UNDERFUNDED",
+		3: "REDUCTION_CAUSE_LOWER_PAY",
+		4: "REDUCTION_CAUSE_POSITION_LOST",
+	}
+	ReductionCause_value = map[string]int32{
+		"REDUCTION_CAUSE_UNSPECIFIED":   0,
+		"REDUCTION_CAUSE_CLOSED":        1,
+		"REDUCTION_CAUSE_UNDERFUNDED":   2,
+		"REDUCTION_CAUSE_LOWER_PAY":     3,
+		"REDUCTION_CAUSE_POSITION_LOST": 4,
+	}
+)
+
+func (x ReductionCause) Enum() *ReductionCause {
+	p := new(ReductionCause)
+	*p = x
+	return p
+}
+
+func (x ReductionCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReductionCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_ledger_service_proto_enumTypes[2].Descriptor()
+}
+
+func (ReductionCause) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_ledger_service_proto_enumTypes[2]
+}
+
+func (x ReductionCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReductionCause.Descriptor instead.
+func (ReductionCause) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{2}
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -2740,9 +2796,11 @@ type ListEarningsRequest struct {
 	// Adds the epochs since the relay joined in which it had no payment and no other income.
 	IncludeUnpaid bool `protobuf:"varint,5,opt,name=include_unpaid,json=includeUnpaid,proto3" json:"include_unpaid,omitempty"`
 	// In place of relay_id: up to 64 relays. Each page then lists the same epochs for each of them, in this order.
-	RelayIds      []uint32 `protobuf:"varint,100,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayIds           []uint32 `protobuf:"varint,100,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	IncludeReductions  bool     `protobuf:"varint,110,opt,name=include_reductions,json=includeReductions,proto3" json:"include_reductions,omitempty"`
+	IncludeStreamNames bool     `protobuf:"varint,111,opt,name=include_stream_names,json=includeStreamNames,proto3" json:"include_stream_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListEarningsRequest) Reset() {
@@ -2817,6 +2875,20 @@ func (x *ListEarningsRequest) GetRelayIds() []uint32 {
 	return nil
 }
 
+func (x *ListEarningsRequest) GetIncludeReductions() bool {
+	if x != nil {
+		return x.IncludeReductions
+	}
+	return false
+}
+
+func (x *ListEarningsRequest) GetIncludeStreamNames() bool {
+	if x != nil {
+		return x.IncludeStreamNames
+	}
+	return false
+}
+
 // Earning is one relay's income for one epoch, and what it has since lost of it.
 type Earning struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2847,7 +2919,11 @@ type Earning struct {
 	// True in every later epoch.
 	IsAfterEjection bool `protobuf:"varint,16,opt,name=is_after_ejection,json=isAfterEjection,proto3" json:"is_after_ejection,omitempty"`
 	// True when the settlement names no relay's streams, so that their lists and counts are empty.
-	Abridged      bool `protobuf:"varint,17,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	Abridged bool `protobuf:"varint,17,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	// Parallel to stream_ids, with include_stream_names.
+	StreamNames []string `protobuf:"bytes,110,rep,name=stream_names,json=streamNames,proto3" json:"stream_names,omitempty"`
+	// Filled on request: the streams whose pay fell most since the previous epoch, beyond what unpaid time explains.
+	Reductions    []*PayReduction `protobuf:"bytes,111,rep,name=reductions,proto3" json:"reductions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3008,6 +3084,98 @@ func (x *Earning) GetAbridged() bool {
 	return false
 }
 
+func (x *Earning) GetStreamNames() []string {
+	if x != nil {
+		return x.StreamNames
+	}
+	return nil
+}
+
+func (x *Earning) GetReductions() []*PayReduction {
+	if x != nil {
+		return x.Reductions
+	}
+	return nil
+}
+
+// PayReduction is why a stream paid a relay less than in the previous epoch. A stream_id of 0 sums stream_count
+// further streams, and has no cause.
+type PayReduction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	StreamName    string                 `protobuf:"bytes,2,opt,name=stream_name,json=streamName,proto3" json:"stream_name,omitempty"`
+	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Cause         ReductionCause         `protobuf:"varint,4,opt,name=cause,proto3,enum=streamjury.v1.ReductionCause" json:"cause,omitempty"`
+	StreamCount   uint32                 `protobuf:"varint,5,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayReduction) Reset() {
+	*x = PayReduction{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayReduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayReduction) ProtoMessage() {}
+
+func (x *PayReduction) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayReduction.ProtoReflect.Descriptor instead.
+func (*PayReduction) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *PayReduction) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *PayReduction) GetStreamName() string {
+	if x != nil {
+		return x.StreamName
+	}
+	return ""
+}
+
+func (x *PayReduction) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *PayReduction) GetCause() ReductionCause {
+	if x != nil {
+		return x.Cause
+	}
+	return ReductionCause_REDUCTION_CAUSE_UNSPECIFIED
+}
+
+func (x *PayReduction) GetStreamCount() uint32 {
+	if x != nil {
+		return x.StreamCount
+	}
+	return 0
+}
+
 type ListEarningsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By ascending epoch.
@@ -3019,7 +3187,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3199,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3212,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -3074,7 +3242,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3254,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3267,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -3142,7 +3310,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3322,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3335,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -3202,7 +3370,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3382,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3395,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -3261,7 +3429,7 @@ type StatementColumns struct {
 
 func (x *StatementColumns) Reset() {
 	*x = StatementColumns{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3441,7 @@ func (x *StatementColumns) String() string {
 func (*StatementColumns) ProtoMessage() {}
 
 func (x *StatementColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3454,7 @@ func (x *StatementColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
 func (*StatementColumns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatementColumns) GetEpochs() []uint64 {
@@ -3356,7 +3524,7 @@ type GetAccountStatementRequest struct {
 
 func (x *GetAccountStatementRequest) Reset() {
 	*x = GetAccountStatementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3536,7 @@ func (x *GetAccountStatementRequest) String() string {
 func (*GetAccountStatementRequest) ProtoMessage() {}
 
 func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3549,7 @@ func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetAccountStatementRequest) GetKey() []byte {
@@ -3412,7 +3580,7 @@ type ListMovementsRequest struct {
 
 func (x *ListMovementsRequest) Reset() {
 	*x = ListMovementsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3592,7 @@ func (x *ListMovementsRequest) String() string {
 func (*ListMovementsRequest) ProtoMessage() {}
 
 func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3605,7 @@ func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
 func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListMovementsRequest) GetPage() *Page {
@@ -3479,7 +3647,7 @@ type ListMovementsResponse struct {
 
 func (x *ListMovementsResponse) Reset() {
 	*x = ListMovementsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3659,7 @@ func (x *ListMovementsResponse) String() string {
 func (*ListMovementsResponse) ProtoMessage() {}
 
 func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3672,7 @@ func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
 func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
@@ -3536,7 +3704,7 @@ type ListRelayQualityRequest struct {
 
 func (x *ListRelayQualityRequest) Reset() {
 	*x = ListRelayQualityRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3716,7 @@ func (x *ListRelayQualityRequest) String() string {
 func (*ListRelayQualityRequest) ProtoMessage() {}
 
 func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3729,7 @@ func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListRelayQualityRequest) GetPage() *Page {
@@ -3602,7 +3770,7 @@ type ListRelayQualityResponse struct {
 
 func (x *ListRelayQualityResponse) Reset() {
 	*x = ListRelayQualityResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3782,7 @@ func (x *ListRelayQualityResponse) String() string {
 func (*ListRelayQualityResponse) ProtoMessage() {}
 
 func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3795,7 @@ func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
@@ -3652,7 +3820,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3832,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3845,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 type GetInclusionProofRequest struct {
@@ -3689,7 +3857,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3869,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3882,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -3732,7 +3900,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3912,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3925,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 type ExportRequest struct {
@@ -3774,7 +3942,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3954,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3967,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportRequest) GetFirstRecordIndex() uint64 {
@@ -3833,7 +4001,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +4013,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4026,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -3887,7 +4055,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4067,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4080,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -4008,7 +4176,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4188,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4201,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -4084,7 +4252,7 @@ type InterruptedUpdate struct {
 
 func (x *InterruptedUpdate) Reset() {
 	*x = InterruptedUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4264,7 @@ func (x *InterruptedUpdate) String() string {
 func (*InterruptedUpdate) ProtoMessage() {}
 
 func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4277,7 @@ func (x *InterruptedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterruptedUpdate.ProtoReflect.Descriptor instead.
 func (*InterruptedUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InterruptedUpdate) GetVersion() uint64 {
@@ -4172,7 +4340,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4352,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[60]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4365,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{60}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -4308,7 +4476,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4488,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[61]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4501,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{61}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -4362,7 +4530,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4542,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[62]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4555,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{62}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -4416,7 +4584,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4596,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[63]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4609,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{63}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -4468,7 +4636,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4648,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[64]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4661,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{64}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
@@ -4515,7 +4683,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[65]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4695,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[65]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4708,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{65}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *KeepAliveResponse) GetUptimeMs() int64 {
@@ -4761,14 +4929,16 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\babridged\x18\x0e \x01(\bR\babridged\"\x7f\n" +
 	"\x1aListEpochSummariesResponse\x129\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x1b.streamjury.v1.EpochSummaryR\tsummaries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xf9\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xda\x02\n" +
 	"\x13ListEarningsRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
 	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12'\n" +
 	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\x12%\n" +
 	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\x12\x1b\n" +
-	"\trelay_ids\x18d \x03(\rR\brelayIds\"\xe9\x05\n" +
+	"\trelay_ids\x18d \x03(\rR\brelayIds\x12-\n" +
+	"\x12include_reductions\x18n \x01(\bR\x11includeReductions\x120\n" +
+	"\x14include_stream_names\x18o \x01(\bR\x12includeStreamNames\"\xc9\x06\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +
@@ -4793,7 +4963,18 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\runobserved_ms\x18\x0e \x01(\x03R\funobservedMs\x12A\n" +
 	"\x10ejection_verdict\x18\x0f \x01(\x0e2\x16.streamjury.v1.VerdictR\x0fejectionVerdict\x12*\n" +
 	"\x11is_after_ejection\x18\x10 \x01(\bR\x0fisAfterEjection\x12\x1a\n" +
-	"\babridged\x18\x11 \x01(\bR\babridged\"r\n" +
+	"\babridged\x18\x11 \x01(\bR\babridged\x12!\n" +
+	"\fstream_names\x18n \x03(\tR\vstreamNames\x12;\n" +
+	"\n" +
+	"reductions\x18o \x03(\v2\x1b.streamjury.v1.PayReductionR\n" +
+	"reductions\"\xbc\x01\n" +
+	"\fPayReduction\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1f\n" +
+	"\vstream_name\x18\x02 \x01(\tR\n" +
+	"streamName\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x123\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x1d.streamjury.v1.ReductionCauseR\x05cause\x12!\n" +
+	"\fstream_count\x18\x05 \x01(\rR\vstreamCount\"r\n" +
 	"\x14ListEarningsResponse\x122\n" +
 	"\bearnings\x18\x01 \x03(\v2\x16.streamjury.v1.EarningR\bearnings\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb3\x01\n" +
@@ -4922,7 +5103,13 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\xb1\x1a\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b*\xb0\x01\n" +
+	"\x0eReductionCause\x12\x1f\n" +
+	"\x1bREDUCTION_CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16REDUCTION_CAUSE_CLOSED\x10\x01\x12\x1f\n" +
+	"\x1bREDUCTION_CAUSE_UNDERFUNDED\x10\x02\x12\x1d\n" +
+	"\x19REDUCTION_CAUSE_LOWER_PAY\x10\x03\x12!\n" +
+	"\x1dREDUCTION_CAUSE_POSITION_LOST\x10\x042\xb1\x1a\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4985,278 +5172,282 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_ledger_service_proto_rawDescData
 }
 
-var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
-	(*SubmitRequest)(nil),              // 2: streamjury.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 3: streamjury.v1.SubmitResponse
-	(*Acknowledgement)(nil),            // 4: streamjury.v1.Acknowledgement
-	(*GetNodeStatusRequest)(nil),       // 5: streamjury.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                 // 6: streamjury.v1.NodeStatus
-	(*MemberFault)(nil),                // 7: streamjury.v1.MemberFault
-	(*GetGenesisRequest)(nil),          // 8: streamjury.v1.GetGenesisRequest
-	(*GetNetworkRequest)(nil),          // 9: streamjury.v1.GetNetworkRequest
-	(*Network)(nil),                    // 10: streamjury.v1.Network
-	(*GetNetworkStandingRequest)(nil),  // 11: streamjury.v1.GetNetworkStandingRequest
-	(*QuoteStreamsRequest)(nil),        // 12: streamjury.v1.QuoteStreamsRequest
-	(*StreamQuote)(nil),                // 13: streamjury.v1.StreamQuote
-	(*GetAccountRequest)(nil),          // 14: streamjury.v1.GetAccountRequest
-	(*GetSponsorRequest)(nil),          // 15: streamjury.v1.GetSponsorRequest
-	(*GetKeyEscrowRequest)(nil),        // 16: streamjury.v1.GetKeyEscrowRequest
-	(*Page)(nil),                       // 17: streamjury.v1.Page
-	(*ListSponsorsRequest)(nil),        // 18: streamjury.v1.ListSponsorsRequest
-	(*ListSponsorsResponse)(nil),       // 19: streamjury.v1.ListSponsorsResponse
-	(*GetRelayRequest)(nil),            // 20: streamjury.v1.GetRelayRequest
-	(*ListRelaysRequest)(nil),          // 21: streamjury.v1.ListRelaysRequest
-	(*ListRelaysResponse)(nil),         // 22: streamjury.v1.ListRelaysResponse
-	(*GetStreamRequest)(nil),           // 23: streamjury.v1.GetStreamRequest
-	(*ListStreamsRequest)(nil),         // 24: streamjury.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 25: streamjury.v1.ListStreamsResponse
-	(*GetAuditTargetRequest)(nil),      // 26: streamjury.v1.GetAuditTargetRequest
-	(*ListQuotasRequest)(nil),          // 27: streamjury.v1.ListQuotasRequest
-	(*ListQuotasResponse)(nil),         // 28: streamjury.v1.ListQuotasResponse
-	(*Quota)(nil),                      // 29: streamjury.v1.Quota
-	(*GetAuditAllowanceRequest)(nil),   // 30: streamjury.v1.GetAuditAllowanceRequest
-	(*GetCaseRequest)(nil),             // 31: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 32: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 33: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 34: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 35: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 36: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 37: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 38: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 39: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 40: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 41: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 42: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 43: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 44: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 45: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 46: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 47: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 48: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 49: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 50: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 51: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 52: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 53: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 54: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 55: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 56: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 57: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 58: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 59: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 60: streamjury.v1.WatchRequest
-	(*InterruptedUpdate)(nil),          // 61: streamjury.v1.InterruptedUpdate
-	(*WatchUpdate)(nil),                // 62: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 63: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 64: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 65: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 66: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 67: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 68: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 69: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 70: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 71: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 72: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 73: streamjury.v1.LedgerMember
-	(*Attestation)(nil),                // 74: streamjury.v1.Attestation
-	(*Equivocation)(nil),               // 75: streamjury.v1.Equivocation
-	(*Parameters)(nil),                 // 76: streamjury.v1.Parameters
-	(*ChangeLedgerMembers)(nil),        // 77: streamjury.v1.ChangeLedgerMembers
-	(*Sponsor)(nil),                    // 78: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 79: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 80: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 81: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 82: streamjury.v1.Stream
-	(Verdict)(0),                       // 83: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 84: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 85: streamjury.v1.Case
-	(*Payment)(nil),                    // 86: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 87: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 88: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 89: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 90: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 91: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 92: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 93: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 94: streamjury.v1.Event
-	(*GetRunLogsRequest)(nil),          // 95: streamjury.v1.GetRunLogsRequest
-	(*GetProofRequest)(nil),            // 96: streamjury.v1.GetProofRequest
-	(*GetStateAttestationRequest)(nil), // 97: streamjury.v1.GetStateAttestationRequest
-	(*Genesis)(nil),                    // 98: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 99: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 100: streamjury.v1.Account
-	(*KeyEscrow)(nil),                  // 101: streamjury.v1.KeyEscrow
-	(*GetRunLogsResponse)(nil),         // 102: streamjury.v1.GetRunLogsResponse
-	(*AuditTarget)(nil),                // 103: streamjury.v1.AuditTarget
-	(*AuditAllowance)(nil),             // 104: streamjury.v1.AuditAllowance
-	(*CaseLoss)(nil),                   // 105: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 106: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 107: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 108: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 109: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 110: streamjury.v1.InclusionProof
-	(*Proof)(nil),                      // 111: streamjury.v1.Proof
+	(ReductionCause)(0),                // 2: streamjury.v1.ReductionCause
+	(*SubmitRequest)(nil),              // 3: streamjury.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 4: streamjury.v1.SubmitResponse
+	(*Acknowledgement)(nil),            // 5: streamjury.v1.Acknowledgement
+	(*GetNodeStatusRequest)(nil),       // 6: streamjury.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                 // 7: streamjury.v1.NodeStatus
+	(*MemberFault)(nil),                // 8: streamjury.v1.MemberFault
+	(*GetGenesisRequest)(nil),          // 9: streamjury.v1.GetGenesisRequest
+	(*GetNetworkRequest)(nil),          // 10: streamjury.v1.GetNetworkRequest
+	(*Network)(nil),                    // 11: streamjury.v1.Network
+	(*GetNetworkStandingRequest)(nil),  // 12: streamjury.v1.GetNetworkStandingRequest
+	(*QuoteStreamsRequest)(nil),        // 13: streamjury.v1.QuoteStreamsRequest
+	(*StreamQuote)(nil),                // 14: streamjury.v1.StreamQuote
+	(*GetAccountRequest)(nil),          // 15: streamjury.v1.GetAccountRequest
+	(*GetSponsorRequest)(nil),          // 16: streamjury.v1.GetSponsorRequest
+	(*GetKeyEscrowRequest)(nil),        // 17: streamjury.v1.GetKeyEscrowRequest
+	(*Page)(nil),                       // 18: streamjury.v1.Page
+	(*ListSponsorsRequest)(nil),        // 19: streamjury.v1.ListSponsorsRequest
+	(*ListSponsorsResponse)(nil),       // 20: streamjury.v1.ListSponsorsResponse
+	(*GetRelayRequest)(nil),            // 21: streamjury.v1.GetRelayRequest
+	(*ListRelaysRequest)(nil),          // 22: streamjury.v1.ListRelaysRequest
+	(*ListRelaysResponse)(nil),         // 23: streamjury.v1.ListRelaysResponse
+	(*GetStreamRequest)(nil),           // 24: streamjury.v1.GetStreamRequest
+	(*ListStreamsRequest)(nil),         // 25: streamjury.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 26: streamjury.v1.ListStreamsResponse
+	(*GetAuditTargetRequest)(nil),      // 27: streamjury.v1.GetAuditTargetRequest
+	(*ListQuotasRequest)(nil),          // 28: streamjury.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),         // 29: streamjury.v1.ListQuotasResponse
+	(*Quota)(nil),                      // 30: streamjury.v1.Quota
+	(*GetAuditAllowanceRequest)(nil),   // 31: streamjury.v1.GetAuditAllowanceRequest
+	(*GetCaseRequest)(nil),             // 32: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 33: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 34: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 35: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 36: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 37: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 38: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 39: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 40: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 41: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 42: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 43: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 44: streamjury.v1.Earning
+	(*PayReduction)(nil),               // 45: streamjury.v1.PayReduction
+	(*ListEarningsResponse)(nil),       // 46: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 47: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 48: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 49: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 50: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 51: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 52: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 53: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 54: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 55: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 56: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 57: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 58: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 59: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 60: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 61: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 62: streamjury.v1.WatchRequest
+	(*InterruptedUpdate)(nil),          // 63: streamjury.v1.InterruptedUpdate
+	(*WatchUpdate)(nil),                // 64: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 65: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 66: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 67: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 68: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 69: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 70: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 71: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 72: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 73: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 74: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 75: streamjury.v1.LedgerMember
+	(*Attestation)(nil),                // 76: streamjury.v1.Attestation
+	(*Equivocation)(nil),               // 77: streamjury.v1.Equivocation
+	(*Parameters)(nil),                 // 78: streamjury.v1.Parameters
+	(*ChangeLedgerMembers)(nil),        // 79: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 80: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 81: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 82: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 83: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 84: streamjury.v1.Stream
+	(Verdict)(0),                       // 85: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 86: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 87: streamjury.v1.Case
+	(*Payment)(nil),                    // 88: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 89: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 90: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 91: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 92: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 93: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 94: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 95: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 96: streamjury.v1.Event
+	(*GetRunLogsRequest)(nil),          // 97: streamjury.v1.GetRunLogsRequest
+	(*GetProofRequest)(nil),            // 98: streamjury.v1.GetProofRequest
+	(*GetStateAttestationRequest)(nil), // 99: streamjury.v1.GetStateAttestationRequest
+	(*Genesis)(nil),                    // 100: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 101: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 102: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 103: streamjury.v1.KeyEscrow
+	(*GetRunLogsResponse)(nil),         // 104: streamjury.v1.GetRunLogsResponse
+	(*AuditTarget)(nil),                // 105: streamjury.v1.AuditTarget
+	(*AuditAllowance)(nil),             // 106: streamjury.v1.AuditAllowance
+	(*CaseLoss)(nil),                   // 107: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 108: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 109: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 110: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 111: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 112: streamjury.v1.InclusionProof
+	(*Proof)(nil),                      // 113: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	68,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
-	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	69,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	70,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	71,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	72,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	73,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	74,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
-	75,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
-	70,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	76,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	73,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	71,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	77,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	69,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	17,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	78,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	17,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	79,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	70,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	5,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
+	71,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	72,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	73,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	74,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	75,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	8,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
+	76,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
+	77,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
+	72,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	78,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	75,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	73,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	79,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	71,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	18,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	80,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	18,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	81,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,   // 20: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	80,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	17,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	81,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	82,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	18,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	83,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,   // 24: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	82,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	29,  // 26: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
-	17,  // 27: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	83,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	84,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	85,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	80,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	82,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	78,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	85,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	17,  // 35: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	38,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	70,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	40,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	17,  // 39: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	38,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	86,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	87,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	83,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	43,  // 44: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	17,  // 45: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	38,  // 46: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	88,  // 47: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	46,  // 48: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	89,  // 49: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	17,  // 50: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	89,  // 51: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	90,  // 52: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	17,  // 53: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	38,  // 54: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	91,  // 55: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	92,  // 56: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	74,  // 57: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	59,  // 58: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	61,  // 59: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	70,  // 60: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	73,  // 61: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	80,  // 62: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	78,  // 63: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	93,  // 64: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	85,  // 65: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	63,  // 66: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	94,  // 67: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,   // 68: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,   // 69: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	8,   // 70: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	9,   // 71: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	11,  // 72: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	12,  // 73: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	14,  // 74: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	15,  // 75: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16,  // 76: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	18,  // 77: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	20,  // 78: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	21,  // 79: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	23,  // 80: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	23,  // 81: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	95,  // 82: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	24,  // 83: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	26,  // 84: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	27,  // 85: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
-	30,  // 86: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
-	31,  // 87: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	31,  // 88: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	32,  // 89: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	34,  // 90: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	36,  // 91: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	37,  // 92: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	39,  // 93: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	42,  // 94: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	45,  // 95: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	45,  // 96: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	49,  // 97: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	50,  // 98: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	52,  // 99: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	54,  // 100: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	55,  // 101: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	96,  // 102: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	97,  // 103: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	56,  // 104: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	57,  // 105: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	60,  // 106: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	64,  // 107: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	66,  // 108: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,   // 109: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,   // 110: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	98,  // 111: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	10,  // 112: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	99,  // 113: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	13,  // 114: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	100, // 115: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	78,  // 116: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	101, // 117: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	19,  // 118: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	80,  // 119: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	22,  // 120: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	82,  // 121: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	93,  // 122: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	102, // 123: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	25,  // 124: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	103, // 125: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	28,  // 126: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
-	104, // 127: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
-	85,  // 128: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	105, // 129: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	33,  // 130: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	35,  // 131: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	106, // 132: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	107, // 133: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	41,  // 134: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	44,  // 135: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	47,  // 136: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	48,  // 137: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	108, // 138: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	51,  // 139: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	53,  // 140: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	109, // 141: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	110, // 142: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	111, // 143: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	74,  // 144: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	58,  // 145: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	58,  // 146: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	62,  // 147: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	65,  // 148: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	67,  // 149: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	109, // [109:150] is the sub-list for method output_type
-	68,  // [68:109] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	84,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	30,  // 26: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
+	18,  // 27: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	85,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	86,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	87,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	82,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	84,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	80,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	87,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	18,  // 35: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	39,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	72,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	41,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	18,  // 39: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	39,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	88,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	89,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	85,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	45,  // 44: streamjury.v1.Earning.reductions:type_name -> streamjury.v1.PayReduction
+	2,   // 45: streamjury.v1.PayReduction.cause:type_name -> streamjury.v1.ReductionCause
+	44,  // 46: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	18,  // 47: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	39,  // 48: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	90,  // 49: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	48,  // 50: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	91,  // 51: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	18,  // 52: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	91,  // 53: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	92,  // 54: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	18,  // 55: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	39,  // 56: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	93,  // 57: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	94,  // 58: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	76,  // 59: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	61,  // 60: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	63,  // 61: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	72,  // 62: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	75,  // 63: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	82,  // 64: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	80,  // 65: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	95,  // 66: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	87,  // 67: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	65,  // 68: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	96,  // 69: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	3,   // 70: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	6,   // 71: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	9,   // 72: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	10,  // 73: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	12,  // 74: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	13,  // 75: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	15,  // 76: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	16,  // 77: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	17,  // 78: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	19,  // 79: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	21,  // 80: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	22,  // 81: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	24,  // 82: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	24,  // 83: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	97,  // 84: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	25,  // 85: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	27,  // 86: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	28,  // 87: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
+	31,  // 88: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
+	32,  // 89: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	32,  // 90: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	33,  // 91: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	35,  // 92: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	37,  // 93: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	38,  // 94: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	40,  // 95: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	43,  // 96: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	47,  // 97: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	47,  // 98: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	51,  // 99: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	52,  // 100: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	54,  // 101: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	56,  // 102: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	57,  // 103: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	98,  // 104: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	99,  // 105: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	58,  // 106: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	59,  // 107: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	62,  // 108: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	66,  // 109: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	68,  // 110: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	4,   // 111: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	7,   // 112: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	100, // 113: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	11,  // 114: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	101, // 115: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	14,  // 116: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	102, // 117: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	80,  // 118: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	103, // 119: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	20,  // 120: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	82,  // 121: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	23,  // 122: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	84,  // 123: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	95,  // 124: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	104, // 125: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	26,  // 126: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	105, // 127: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	29,  // 128: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
+	106, // 129: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
+	87,  // 130: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	107, // 131: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	34,  // 132: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	36,  // 133: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	108, // 134: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	109, // 135: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	42,  // 136: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	46,  // 137: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	49,  // 138: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	50,  // 139: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	110, // 140: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	53,  // 141: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	55,  // 142: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	111, // 143: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	112, // 144: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	113, // 145: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	76,  // 146: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	60,  // 147: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	60,  // 148: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	64,  // 149: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	67,  // 150: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	69,  // 151: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	111, // [111:152] is the sub-list for method output_type
+	70,  // [70:111] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -5282,7 +5473,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[57].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[58].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -5292,8 +5483,8 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   66,
+			NumEnums:      3,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

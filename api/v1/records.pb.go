@@ -744,8 +744,11 @@ type Relay struct {
 	NextCapacityEpoch uint64 `protobuf:"varint,24,opt,name=next_capacity_epoch,json=nextCapacityEpoch,proto3" json:"next_capacity_epoch,omitempty"`
 	// The node key before its last replacement; empty if there was none.
 	PreviousNodeKey []byte `protobuf:"bytes,25,opt,name=previous_node_key,json=previousNodeKey,proto3" json:"previous_node_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in the answer to GetRelay: the parts of held_pay, oldest first. Empty while a case holds it, and from the
+	// relay's leaving until its withdrawal.
+	PayReleases   []*PayRelease `protobuf:"bytes,110,rep,name=pay_releases,json=payReleases,proto3" json:"pay_releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
@@ -953,6 +956,66 @@ func (x *Relay) GetPreviousNodeKey() []byte {
 	return nil
 }
 
+func (x *Relay) GetPayReleases() []*PayRelease {
+	if x != nil {
+		return x.PayReleases
+	}
+	return nil
+}
+
+// PayRelease is income that the settlement of epoch releases, unless a case or a ledger outage delays that.
+type PayRelease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayRelease) Reset() {
+	*x = PayRelease{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayRelease) ProtoMessage() {}
+
+func (x *PayRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayRelease.ProtoReflect.Descriptor instead.
+func (*PayRelease) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PayRelease) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PayRelease) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
 type RelayEndpoint struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -968,7 +1031,7 @@ type RelayEndpoint struct {
 
 func (x *RelayEndpoint) Reset() {
 	*x = RelayEndpoint{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1043,7 @@ func (x *RelayEndpoint) String() string {
 func (*RelayEndpoint) ProtoMessage() {}
 
 func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1056,7 @@ func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayEndpoint.ProtoReflect.Descriptor instead.
 func (*RelayEndpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayEndpoint) GetRelayId() uint32 {
@@ -1055,7 +1118,7 @@ type StreamSettings struct {
 
 func (x *StreamSettings) Reset() {
 	*x = StreamSettings{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1130,7 @@ func (x *StreamSettings) String() string {
 func (*StreamSettings) ProtoMessage() {}
 
 func (x *StreamSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1143,7 @@ func (x *StreamSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSettings.ProtoReflect.Descriptor instead.
 func (*StreamSettings) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamSettings) GetName() string {
@@ -1198,7 +1261,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1273,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1286,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stream) GetId() uint32 {
@@ -1423,7 +1486,7 @@ type IssuerAudience struct {
 
 func (x *IssuerAudience) Reset() {
 	*x = IssuerAudience{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1498,7 @@ func (x *IssuerAudience) String() string {
 func (*IssuerAudience) ProtoMessage() {}
 
 func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1511,7 @@ func (x *IssuerAudience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerAudience.ProtoReflect.Descriptor instead.
 func (*IssuerAudience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IssuerAudience) GetIssuerIndex() uint32 {
@@ -1519,7 +1582,7 @@ type StreamStanding struct {
 
 func (x *StreamStanding) Reset() {
 	*x = StreamStanding{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1594,7 @@ func (x *StreamStanding) String() string {
 func (*StreamStanding) ProtoMessage() {}
 
 func (x *StreamStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1607,7 @@ func (x *StreamStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStanding.ProtoReflect.Descriptor instead.
 func (*StreamStanding) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamStanding) GetProblems() []StreamProblem {
@@ -1651,7 +1714,7 @@ type StreamRoute struct {
 
 func (x *StreamRoute) Reset() {
 	*x = StreamRoute{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1726,7 @@ func (x *StreamRoute) String() string {
 func (*StreamRoute) ProtoMessage() {}
 
 func (x *StreamRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1739,7 @@ func (x *StreamRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRoute.ProtoReflect.Descriptor instead.
 func (*StreamRoute) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamRoute) GetStreamId() uint32 {
@@ -1837,7 +1900,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1912,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1925,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyChange) GetTimeMs() int64 {
@@ -1894,7 +1957,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1969,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1982,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1973,7 +2036,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2048,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2061,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -2132,7 +2195,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2207,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[16]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2220,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -2339,7 +2402,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2414,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[17]
+	mi := &file_streamjury_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2427,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -2407,7 +2470,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[18]
+	mi := &file_streamjury_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2482,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[18]
+	mi := &file_streamjury_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2495,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -2526,7 +2589,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[19]
+	mi := &file_streamjury_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2601,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[19]
+	mi := &file_streamjury_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2614,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -2620,7 +2683,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[20]
+	mi := &file_streamjury_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2695,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[20]
+	mi := &file_streamjury_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2708,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -2769,7 +2832,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
 	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
 	"\vendorsement\x18\x04 \x01(\fR\vendorsement\x12%\n" +
-	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\x84\a\n" +
+	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\xc2\a\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -2799,7 +2862,12 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\tpenalties\x18\x16 \x01(\v2\x1d.streamjury.v1.RelayPenaltiesR\tpenalties\x12#\n" +
 	"\rnext_capacity\x18\x17 \x01(\rR\fnextCapacity\x12.\n" +
 	"\x13next_capacity_epoch\x18\x18 \x01(\x04R\x11nextCapacityEpoch\x12*\n" +
-	"\x11previous_node_key\x18\x19 \x01(\fR\x0fpreviousNodeKey\"\xa0\x01\n" +
+	"\x11previous_node_key\x18\x19 \x01(\fR\x0fpreviousNodeKey\x12<\n" +
+	"\fpay_releases\x18n \x03(\v2\x19.streamjury.v1.PayReleaseR\vpayReleases\":\n" +
+	"\n" +
+	"PayRelease\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xa0\x01\n" +
 	"\rRelayEndpoint\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +
@@ -3022,7 +3090,7 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
@@ -3034,54 +3102,56 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*EscrowedKey)(nil),     // 7: streamjury.v1.EscrowedKey
 	(*SponsorServices)(nil), // 8: streamjury.v1.SponsorServices
 	(*Relay)(nil),           // 9: streamjury.v1.Relay
-	(*RelayEndpoint)(nil),   // 10: streamjury.v1.RelayEndpoint
-	(*StreamSettings)(nil),  // 11: streamjury.v1.StreamSettings
-	(*Stream)(nil),          // 12: streamjury.v1.Stream
-	(*IssuerAudience)(nil),  // 13: streamjury.v1.IssuerAudience
-	(*StreamStanding)(nil),  // 14: streamjury.v1.StreamStanding
-	(*StreamRoute)(nil),     // 15: streamjury.v1.StreamRoute
-	(*KeyChange)(nil),       // 16: streamjury.v1.KeyChange
-	(*AuditTarget)(nil),     // 17: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 18: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 19: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 20: streamjury.v1.Period
-	(*Settlement)(nil),      // 21: streamjury.v1.Settlement
-	(*Payment)(nil),         // 22: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 23: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 24: streamjury.v1.RelayPenalties
-	(*FormerPublisher)(nil), // 25: streamjury.v1.FormerPublisher
-	(*Run)(nil),             // 26: streamjury.v1.Run
+	(*PayRelease)(nil),      // 10: streamjury.v1.PayRelease
+	(*RelayEndpoint)(nil),   // 11: streamjury.v1.RelayEndpoint
+	(*StreamSettings)(nil),  // 12: streamjury.v1.StreamSettings
+	(*Stream)(nil),          // 13: streamjury.v1.Stream
+	(*IssuerAudience)(nil),  // 14: streamjury.v1.IssuerAudience
+	(*StreamStanding)(nil),  // 15: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 16: streamjury.v1.StreamRoute
+	(*KeyChange)(nil),       // 17: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 18: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 19: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 20: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 21: streamjury.v1.Period
+	(*Settlement)(nil),      // 22: streamjury.v1.Settlement
+	(*Payment)(nil),         // 23: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 24: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 25: streamjury.v1.RelayPenalties
+	(*FormerPublisher)(nil), // 26: streamjury.v1.FormerPublisher
+	(*Run)(nil),             // 27: streamjury.v1.Run
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	8,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	16, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	17, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
 	5,  // 2: streamjury.v1.Sponsor.revocations:type_name -> streamjury.v1.Revocation
 	4,  // 3: streamjury.v1.Sponsor.budget:type_name -> streamjury.v1.Budget
 	7,  // 4: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
 	0,  // 5: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	24, // 6: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	11, // 7: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
-	1,  // 8: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	14, // 9: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	16, // 10: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	13, // 11: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
-	15, // 12: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
-	2,  // 13: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	10, // 14: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	16, // 15: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	25, // 16: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
-	26, // 17: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
-	10, // 18: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	18, // 19: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	20, // 20: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	22, // 21: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	23, // 22: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	19, // 23: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 6: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	10, // 7: streamjury.v1.Relay.pay_releases:type_name -> streamjury.v1.PayRelease
+	12, // 8: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	1,  // 9: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
+	15, // 10: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	17, // 11: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	14, // 12: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
+	16, // 13: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
+	2,  // 14: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	11, // 15: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	17, // 16: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	26, // 17: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
+	27, // 18: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
+	11, // 19: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	19, // 20: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	21, // 21: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	23, // 22: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	24, // 23: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	20, // 24: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -3097,7 +3167,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

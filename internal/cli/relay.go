@@ -125,7 +125,12 @@ func (c *relayShowCommand) Run(s *session) error {
 		cases = append(cases, page.Cases...)
 	}
 	return s.printRecord(describeRelayInFull(selected).Add("cases", describeAll(cases, describeCase)).
-		Add("deductions", describeAll(selected.Penalties.GetDeductions(), describeDeduction)))
+		Add("deductions", describeAll(selected.Penalties.GetDeductions(), describeDeduction)).
+		Add("pay_releases", describeAll(selected.PayReleases, describeRelease)))
+}
+
+func describeRelease(release *apiv1.PayRelease) output.Record {
+	return output.NewRecord("at_end_of_epoch", release.Epoch).Add("amount", release.Amount)
 }
 
 func describeDeduction(deduction *apiv1.PayDeduction) output.Record {

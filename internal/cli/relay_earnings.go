@@ -35,7 +35,7 @@ func (c *relayEarningsCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	earnings := listEarnings(s, relays, epochCount, &apiv1.ListEarningsRequest{Epochs: epochs, IncludeStreams: c.ByStream, IncludeUnpaid: true})
+	earnings := listEarnings(s, relays, epochCount, &apiv1.ListEarningsRequest{Epochs: epochs, IncludeStreams: c.ByStream, IncludeReductions: !c.ByStream, IncludeUnpaid: true})
 	if c.ByStream {
 		return c.printList(s, expandItems(earnings, itemizeEarning))
 	}

@@ -41,6 +41,27 @@ type caseData struct {
 	Downloads   downloads
 }
 
+// panelView is the input of the template panel.
+type panelView struct {
+	*apiv1.Panel
+	AccusedID uint32
+}
+
+// DescribePanel takes one of the case's panels.
+func (d *caseData) DescribePanel(panel *apiv1.Panel) panelView { return panelView{panel, d.AccusedId} }
+
+// CountAccusedSeats sums over all panels.
+func (d *caseData) CountAccusedSeats() (count int) {
+	for _, panel := range d.Panels {
+		for _, relayID := range panel.Seats {
+			if relayID == d.AccusedId {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (s *server) loadCase(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	id := p.parseID()

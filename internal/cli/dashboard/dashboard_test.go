@@ -100,7 +100,7 @@ func TestPages(t *testing.T) {
 		for path, pattern := range map[string]string{
 			"/streams?sort=pay":          `"Pay per epoch" class="number">([\d,]+)`,
 			"/relays?sort=stake":         `"Stake" class="number">([\d,]+)`,
-			"/settlements/1?sort=amount": `</a></td>\s*<td class="number">([\d,]+)`,
+			"/settlements/1?sort=amount": `title="By stream">([\d,]+)`,
 		} {
 			lowest := findNumbers(requirePage(t, f.url+path, http.StatusOK, `aria-sort="ascending"><a href="?order=descending`), pattern)
 			highest := findNumbers(requirePage(t, f.url+path+"&order=descending", http.StatusOK), pattern)
@@ -136,6 +136,10 @@ func TestPages(t *testing.T) {
 		requirePage(t, f.url+"/streams?page=%ff", http.StatusBadRequest, "page")
 		requirePage(t, f.url+"/streams?sort=color", http.StatusBadRequest, "not a sortable column")
 		requirePage(t, f.url+"/relays/0/epochs", http.StatusNotFound)
+		for _, path := range []string{"/settlements/0/streams?sponsor=1", "/settlements/9999/relays/2", "/settlements/1/streams?sponsor=9", "/settlements/1/relays/61", "/streams/999/epochs"} {
+			requirePage(t, f.url+path, http.StatusNotFound)
+		}
+		requirePage(t, f.url+"/settlements/1/streams", http.StatusBadRequest, "sponsor is")
 		status, _ := fetchPage(t, http.MethodPost, f.url+"/streams")
 		require.Equal(t, http.StatusMethodNotAllowed, status)
 	})

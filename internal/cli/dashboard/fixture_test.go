@@ -44,6 +44,7 @@ var pagePaths = []string{
 	"/sponsors", "/sponsors/1", "/sponsors/2",
 	"/cases", "/cases?status=waiting", "/cases?status=closed&verdict=ejected_and_slashed", "/cases/1",
 	"/settlements", "/settlements?page=1", "/settlements/1", "/settlements/1?page=50",
+	"/settlements/1/streams?sponsor=1", "/settlements/2/streams?sponsor=2", "/settlements/2/relays/2", "/streams/1/epochs",
 	"/ledger", "/search", "/search?q=1", "/search?q=IMG", "/search?q=no+such+name",
 }
 
@@ -63,8 +64,9 @@ type fixture struct {
 	sponsor ledgertest.Sponsor
 	// disputedEpoch is the epoch of the reports about disputedRelayID.
 	disputedEpoch uint64
-	// nodeKeys has relay id at index id - 1.
-	nodeKeys []identity.PrivateKey
+	// nodeKeys and stopKeepAlives have relay id at index id - 1.
+	nodeKeys       []identity.PrivateKey
+	stopKeepAlives []context.CancelFunc
 }
 
 func startFixture(t testing.TB, size scale) *fixture {
@@ -118,7 +120,9 @@ func (f *fixture) joinRelays(count int) {
 	var keepers sync.WaitGroup
 	for _, nodeKey := range f.nodeKeys {
 		relayClient := f.NewClient(nodeKey)
-		keepers.Go(func() { sendKeepAlives(f.t.Context(), relayClient) })
+		relayContext, cancel := context.WithCancel(f.t.Context())
+		f.stopKeepAlives = append(f.stopKeepAlives, cancel)
+		keepers.Go(func() { sendKeepAlives(relayContext, relayClient) })
 	}
 	f.t.Cleanup(keepers.Wait)
 }

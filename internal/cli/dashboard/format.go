@@ -53,6 +53,14 @@ func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 // formatNumber groups the digits of any integer.
 func formatNumber(number any) string { return numberPrinter.Sprintf("%d", number) }
 
+// formatCount takes a noun with a regular plural.
+func formatCount(count uint32, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return formatNumber(count) + " " + noun
+}
+
 // formatCompact rounds to three significant digits with an SI suffix, as in 12.3k.
 func formatCompact(value float64) string {
 	suffixes := []string{"", "k", "M", "G", "T", "P", "E"}

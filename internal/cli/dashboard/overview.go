@@ -17,6 +17,40 @@ type overviewData struct {
 	OpenCases, ClosedCases *apiv1.ListCasesResponse
 	UnhealthyStreams       *apiv1.ListStreamsResponse
 	ReportedLoss           []*apiv1.RelayQuality
+	// SuspendedCount and MaintenanceCount are numbers of relays.
+	SuspendedCount, MaintenanceCount uint32
+}
+
+// networkState is the overview's summary. Causes is empty for a healthy network.
+type networkState struct {
+	Label, StatusClass string
+	Causes             []link
+}
+
+// GetState is degraded while a stream has no relay, or an outage is widespread.
+func (d *overviewData) GetState() networkState {
+	state := networkState{Label: "Healthy", StatusClass: classGood}
+	addCause := func(applies bool, statusClass, url, format string, arguments ...any) {
+		if !applies {
+			return
+		}
+		state.Causes = append(state.Causes, link{Label: capitalize(numberPrinter.Sprintf(format, arguments...)), URL: url})
+		if state.StatusClass != classBad {
+			state.Label, state.StatusClass = map[string]string{classBad: "Degraded", classWarning: "Needs attention"}[statusClass], statusClass
+		}
+	}
+	addCause(d.Status.SharedOutage, classBad, "/relays", "over 15%% of the stake is absent, so unavailability ejects nobody")
+	addCause(d.Nodes.CountServing() < len(d.Nodes), classWarning, "/ledger", "only %d of %d ledger nodes are serving", d.Nodes.CountServing(), len(d.Nodes))
+	for _, count := range d.Standing.GetProblems() {
+		statusClass := classWarning
+		if count.Problem == apiv1.StreamProblem_STREAM_PROBLEM_NO_RELAY {
+			statusClass = classBad
+		}
+		addCause(true, statusClass, "/streams?unhealthy=true", "%s: %s", formatEnum(count.Problem), formatCount(count.StreamCount, "stream"))
+	}
+	addCause(d.Status.AbsentRelayCount > 0, classWarning, "/relays", "absent: %s", formatCount(d.Status.AbsentRelayCount, "relay"))
+	addCause(d.SuspendedCount > 0, classWarning, "/relays?status=suspended", "suspended: %s", formatCount(d.SuspendedCount, "relay"))
+	return state
 }
 
 func (s *server) loadOverview(ctx context.Context, _ *http.Request, network *apiv1.Network) (page, error) {
@@ -40,6 +74,15 @@ func (s *server) loadOverview(ctx context.Context, _ *http.Request, network *api
 		data.ClosedCases, err = s.client.ListCases(ctx, &apiv1.ListCasesRequest{Page: preview, Closed: true})
 		return err
 	})
+	for status, count := range map[apiv1.RelayStatus]*uint32{
+		apiv1.RelayStatus_RELAY_STATUS_SUSPENDED: &data.SuspendedCount, apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE: &data.MaintenanceCount,
+	} {
+		queries.Go(func() error {
+			relays, err := s.client.ListRelays(ctx, &apiv1.ListRelaysRequest{Page: &apiv1.Page{Size: 1}, Status: status})
+			*count = relays.GetTotalCount()
+			return err
+		})
+	}
 	queries.Go(func() (err error) {
 		data.Standing, err = s.client.GetNetworkStanding(ctx, 0)
 		return err

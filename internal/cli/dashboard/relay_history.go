@@ -23,7 +23,7 @@ func (s *server) queryRelayHistory(ctx context.Context, id uint32, epochs *apiv1
 	wholeRange := &apiv1.Page{Size: chartEpochCount}
 	var queries errgroup.Group
 	queries.Go(func() error {
-		response, err := s.client.ListEarnings(ctx, &apiv1.ListEarningsRequest{RelayId: id, Epochs: epochs, IncludeUnpaid: true, Page: wholeRange})
+		response, err := s.client.ListEarnings(ctx, &apiv1.ListEarningsRequest{RelayId: id, Epochs: epochs, IncludeUnpaid: true, IncludeReductions: true, Page: wholeRange})
 		history.Earnings = response.GetEarnings()
 		return err
 	})

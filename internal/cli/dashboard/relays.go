@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -29,7 +30,11 @@ type relayData struct {
 	Relay       *apiv1.Relay
 	Streams     *apiv1.ListStreamsResponse
 	ClosedCases *apiv1.ListCasesResponse
-	Charts      []chart
+	// Ejection is nil unless the relay was ejected.
+	Ejection *apiv1.Case
+	Loss     *apiv1.CaseLoss
+	Calendar figures.Calendar
+	Charts   []chart
 	relayHistory
 }
 
@@ -43,7 +48,7 @@ func (s *server) loadRelay(ctx context.Context, request *http.Request, network *
 	if err != nil {
 		return page{}, err
 	}
-	data, preview := &relayData{Relay: relay}, &apiv1.Page{Size: previewSize}
+	data, preview := &relayData{Relay: relay, Calendar: figures.NewCalendar(network)}, &apiv1.Page{Size: previewSize}
 	var queries errgroup.Group
 	queries.Go(func() (err error) {
 		data.Streams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{Page: preview, RelayId: id, Order: byUrgency})
@@ -51,6 +56,14 @@ func (s *server) loadRelay(ctx context.Context, request *http.Request, network *
 	})
 	queries.Go(func() (err error) {
 		data.ClosedCases, err = s.client.ListCases(ctx, &apiv1.ListCasesRequest{Page: preview, Closed: true, AccusedId: id})
+		return err
+	})
+	queries.Go(func() error {
+		ejections, err := s.client.ListCases(ctx, &apiv1.ListCasesRequest{Page: preview, Closed: true, AccusedId: id, Verdict: apiv1.Verdict_VERDICT_EJECTED})
+		if len(ejections.GetCases()) > 0 {
+			data.Ejection = ejections.Cases[0]
+			data.Loss, err = s.client.GetCaseLoss(ctx, protocol.CaseID(data.Ejection.Id))
+		}
 		return err
 	})
 	queries.Go(func() error {

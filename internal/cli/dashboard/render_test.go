@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +44,33 @@ func TestOpenCaseShowsItsStageAndTally(t *testing.T) {
 				require.Contains(t, body, expected)
 			}
 		}
+	}
+}
+
+func TestCaseExplainsTheSeatsOfTheAccused(t *testing.T) {
+	record := &apiv1.Case{AccusedId: 4, Status: apiv1.CaseStatus_CASE_STATUS_VOTING, Panels: []*apiv1.Panel{{Seats: []uint32{4, 9, 4}}}}
+	body := renderCase(t, record)[0]
+	require.Contains(t, body, "The accused stays in the draw, and holds <b>2 of the seats</b>")
+	require.Equal(t, 2, strings.Count(body, "· accused"))
+}
+
+func TestOverviewStateFollowsItsWorstCause(t *testing.T) {
+	addProblem := func(problem apiv1.StreamProblem) *apiv1.NetworkStanding {
+		return &apiv1.NetworkStanding{Problems: []*apiv1.ProblemCount{{Problem: problem, StreamCount: 1200}}}
+	}
+	status := &apiv1.NetworkStatus{}
+	for expected, data := range map[string]*overviewData{
+		"Healthy []":                           {Status: status, MaintenanceCount: 3},
+		"Needs attention [Suspended: 1 relay]": {Status: status, SuspendedCount: 1},
+		"Needs attention [Only 0 of 1 ledger nodes are serving]": {Status: status, Nodes: ledgerNodes{{}}},
+		"Needs attention [No publisher: 1,200 streams]":          {Status: status, Standing: addProblem(apiv1.StreamProblem_STREAM_PROBLEM_NO_PUBLISHER)},
+		"Degraded [No relay: 1,200 streams Suspended: 2 relays]": {Status: status, Standing: addProblem(apiv1.StreamProblem_STREAM_PROBLEM_NO_RELAY), SuspendedCount: 2},
+	} {
+		state, labels := data.GetState(), []string{}
+		for _, cause := range state.Causes {
+			labels = append(labels, cause.Label)
+		}
+		require.Equal(t, expected, fmt.Sprint(state.Label, " ", labels))
 	}
 }
 

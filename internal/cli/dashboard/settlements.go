@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
@@ -47,13 +46,15 @@ func (s *server) loadSettlements(ctx context.Context, request *http.Request, net
 }
 
 type settlementData struct {
-	Settlement    *apiv1.Settlement
-	Summary       *apiv1.EpochSummary
-	Payments      []*apiv1.Payment
+	Settlement *apiv1.Settlement
+	Summary    *apiv1.EpochSummary
+	Payments   []*apiv1.Payment
+	// Charges previews the streams of the first of Sponsors that paid.
+	Sponsors      *apiv1.ListSponsorsResponse
+	Charges       []*apiv1.StatementLine
 	NextPageToken string
 }
 
-// loadSettlement pages through the payments; a page's token is the index of its first one.
 func (s *server) loadSettlement(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	epoch, firstIndex, order := p.parseID(), int(p.parseNumber("page")), p.parseSorting(paymentColumns, "id")
@@ -65,9 +66,18 @@ func (s *server) loadSettlement(ctx context.Context, request *http.Request, _ *a
 		return page{}, err
 	}
 	sortPayments(settlement.Payments, order)
-	data := &settlementData{Settlement: settlement, Payments: settlement.Payments[min(firstIndex, len(settlement.Payments)):]}
-	if len(data.Payments) > listPageSize {
-		data.Payments, data.NextPageToken = data.Payments[:listPageSize], strconv.Itoa(firstIndex+listPageSize)
+	data := &settlementData{Settlement: settlement}
+	data.Payments, data.NextPageToken = cutPage(settlement.Payments, firstIndex)
+	if data.Sponsors, err = s.client.ListSponsors(ctx, &apiv1.ListSponsorsRequest{Page: &apiv1.Page{Size: previewSize}}); err != nil {
+		return page{}, err
+	}
+	for _, sponsor := range data.Sponsors.Sponsors {
+		if len(data.Charges) == 0 && !settlement.Abridged {
+			charges, err := s.listCharges(ctx, sponsor.Id, settlement.Epoch, &apiv1.Page{Size: previewSize})
+			if data.Charges = charges.GetLines(); err != nil {
+				return page{}, err
+			}
+		}
 	}
 	summaries, err := s.listSummaries(ctx, getEpochsEndingAt(settlement.Epoch, 1))
 	if len(summaries) > 0 {

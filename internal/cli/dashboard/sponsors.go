@@ -22,9 +22,12 @@ type sponsorData struct {
 	Balance  protocol.Amount
 	Standing *apiv1.NetworkStanding
 	Streams  *apiv1.ListStreamsResponse
+	// Charges previews those of SettledEpoch.
+	SettledEpoch uint64
+	Charges      []*apiv1.StatementLine
 }
 
-func (s *server) loadSponsor(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
+func (s *server) loadSponsor(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	id := p.parseID32()
 	if p.err != nil {
@@ -38,7 +41,7 @@ func (s *server) loadSponsor(ctx context.Context, request *http.Request, _ *apiv
 	if err != nil {
 		return page{}, err
 	}
-	data, preview := &sponsorData{Sponsor: sponsor}, &apiv1.Page{Size: previewSize}
+	data, preview := &sponsorData{Sponsor: sponsor, SettledEpoch: network.Status.GetSettledEpoch()}, &apiv1.Page{Size: previewSize}
 	var queries errgroup.Group
 	queries.Go(func() (err error) {
 		data.Balance, err = s.client.GetBalance(ctx, key)
@@ -51,6 +54,11 @@ func (s *server) loadSponsor(ctx context.Context, request *http.Request, _ *apiv
 	queries.Go(func() (err error) {
 		data.Standing, err = s.client.GetNetworkStanding(ctx, protocol.SponsorID(id))
 		return err
+	})
+	queries.Go(func() error {
+		charges, _ := s.listCharges(ctx, id, data.SettledEpoch, preview) // An abridged settlement has none, and the link says so.
+		data.Charges = charges.GetLines()
+		return nil
 	})
 	return page{Template: "sponsor", Title: sponsor.Name, Section: "/sponsors", Data: data}, queries.Wait()
 }

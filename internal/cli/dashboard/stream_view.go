@@ -14,19 +14,16 @@ type reportedFigure struct{ Value, Note string }
 // streamView is a stream with its standing in words.
 type streamView struct {
 	*apiv1.Stream
-	Health, HealthClass, Runway       string
+	Health, Runway                    string
 	Subscribers, Messages, Deliveries reportedFigure
 }
 
 // DescribeStream leaves the runway and the reported figures empty unless the stream is open.
 func (v pageView) DescribeStream(stream *apiv1.Stream) streamView {
-	view := streamView{Stream: stream, Health: formatName(figures.GetHealthName(stream)), HealthClass: classNeutral}
+	view := streamView{Stream: stream, Health: formatName(figures.GetHealthName(stream))}
 	standing := stream.Standing
 	if standing == nil {
 		return view
-	}
-	if view.HealthClass = classGood; len(standing.Problems) > 0 {
-		view.HealthClass = getStatusClass(standing.Problems[0])
 	}
 	view.Runway = formatRunway(standing.RunwayMs)
 	view.Subscribers = v.describeReport(formatNumber(standing.SubscriberCount), standing.IsAudienceCurrent, stream.AudienceReportedAtMs)

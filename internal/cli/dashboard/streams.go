@@ -37,7 +37,9 @@ type streamData struct {
 	Stream    *apiv1.Stream
 	Sponsor   *apiv1.Sponsor
 	Positions []position
-	Charts    []chart
+	// Charges descend by epoch.
+	Charges []*apiv1.StatementLine
+	Charts  []chart
 }
 
 type position struct {
@@ -66,8 +68,13 @@ func (s *server) loadStream(ctx context.Context, request *http.Request, network 
 		data.Positions, err = s.listPositions(ctx, stream)
 		return err
 	})
-	queries.Go(func() (err error) {
-		data.Charts, err = s.buildStreamCharts(ctx, stream, getChartEpochs(network))
+	queries.Go(func() error {
+		epochs := getChartEpochs(network)
+		statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: stream.Id, Epochs: epochs, Page: &apiv1.Page{Size: chartEpochCount}})
+		lines := statement.GetLines()
+		data.Charts = buildStreamCharts(epochs, lines)
+		slices.Reverse(lines)
+		data.Charges = getPreview(lines)
 		return err
 	})
 	return page{Template: "stream", Title: stream.Settings.GetName(), Section: "/streams", Data: data}, queries.Wait()
@@ -89,14 +96,11 @@ func (s *server) listPositions(ctx context.Context, stream *apiv1.Stream) ([]pos
 	return positions, err
 }
 
-func (s *server) buildStreamCharts(ctx context.Context, stream *apiv1.Stream, epochs *apiv1.EpochRange) ([]chart, error) {
-	statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{
-		StreamId: stream.Id, Epochs: epochs, Page: &apiv1.Page{Size: chartEpochCount},
-	})
+func buildStreamCharts(epochs *apiv1.EpochRange, lines []*apiv1.StatementLine) []chart {
 	type line = *apiv1.StatementLine
 	return []chart{
-		newChart("Deposit after the charge", lineChart, classActive, epochs, statement.GetLines(), func(l line) uint64 { return l.GetCharge().GetDepositAfter() }),
-		newChart("Paid to relays", barChart, classGood, epochs, statement.GetLines(), func(l line) uint64 { return l.GetCharge().GetAmount() }),
-		newChart("Shortfall", barChart, classBad, epochs, statement.GetLines(), func(l line) uint64 { return l.GetCharge().GetShortfall() }),
-	}, err
+		newChart("Deposit after the charge", lineChart, classActive, epochs, lines, func(l line) uint64 { return l.GetCharge().GetDepositAfter() }),
+		newChart("Paid to relays", barChart, classGood, epochs, lines, func(l line) uint64 { return l.GetCharge().GetAmount() }),
+		newChart("Shortfall", barChart, classBad, epochs, lines, func(l line) uint64 { return l.GetCharge().GetShortfall() }),
+	}
 }

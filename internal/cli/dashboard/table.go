@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"strconv"
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -103,6 +104,14 @@ func (v pageView) BuildRelayTable(relays []*apiv1.Relay) table {
 // ListPaymentColumns returns the headers of a settlement's payments.
 func (v pageView) ListPaymentColumns() []tableColumn {
 	return v.buildTable(paymentColumns, nil).Columns
+}
+
+// cutPage returns one page of rows. A page's token is the index of its first row.
+func cutPage[Row any](rows []Row, firstIndex int) (_ []Row, nextPageToken string) {
+	if rows = rows[min(firstIndex, len(rows)):]; len(rows) > listPageSize {
+		return rows[:listPageSize], strconv.Itoa(firstIndex + listPageSize)
+	}
+	return rows, ""
 }
 
 func getPreview[Row any](rows []Row) []Row { return rows[:min(len(rows), previewSize)] }

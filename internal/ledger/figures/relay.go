@@ -6,11 +6,22 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // SampleDefinition accompanies the counts of an apiv1.SampleSummary.
 const SampleDefinition = "A sample can cover many messages and counts once if any is missed, so the counts do not give the share of messages lost."
+
+// GetRelay returns a copy of the relay's record with its pay releases, or nil for an unknown id.
+func GetRelay(ledger *state.State, id protocol.RelayID) *apiv1.Relay {
+	record := ledger.GetRelay(id)
+	if record != nil {
+		record.PayReleases = ledger.ListPayReleases(id)
+	}
+	return record
+}
 
 // GetCaseLoss takes the accused's present record, and the sum of the deductions that name the case.
 func GetCaseLoss(record *apiv1.Case, accused *apiv1.Relay, downtimePay uint64) *apiv1.CaseLoss {
@@ -71,6 +82,9 @@ func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 	undecidedMs := earning.Payment.GetUndecidedMs()
 	addReason(undecidedMs > 0, "keepalive overdue for %v, which a later epoch pays or leaves unpaid", convertMs(undecidedMs))
 	addReason(earning.UnobservedMs > 0, "ledger down for %v", convertMs(earning.UnobservedMs))
+	for _, reduction := range earning.Reductions {
+		reasons = append(reasons, explainReduction(reduction))
+	}
 	addReason(earning.UnderfundedStreamCount > 0, "%d of %d streams underfunded", earning.UnderfundedStreamCount, earning.PayingStreamCount)
 	addReason(earning.Abridged, "settlement too large to list the relay's streams")
 	addReason(earning.Payment.GetAmount() == 0 && len(reasons) == 0, "no paid position")

@@ -161,6 +161,9 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 			if ejections, _, err = events.ListClosedCases(protocol.RelayID(relays[index].Id), apiv1.Verdict_VERDICT_EJECTED, archive.Page{Size: 1}); len(ejections) > 0 {
 				figures.MarkEjection(own, ejections[0], calendar)
 			}
+			if err == nil && request.IncludeReductions {
+				err = s.addReductions(events, relays[index], own)
+			}
 			selected = append(selected, own...)
 		}
 		return selected, nextCursor, err
@@ -180,9 +183,11 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 			return earning.Payment.Amount+earning.SeatFees+earning.FlagRewards == 0 && earning.Payment.UnpaidMs+earning.Payment.UndecidedMs == 0 && earning.Payment.CarriedUnpaidMs == 0
 		})
 	}
-	if !request.IncludeStreams {
-		for _, earning := range earnings {
+	for _, earning := range earnings {
+		if !request.IncludeStreams {
 			earning.StreamIds, earning.StreamAmounts = nil, nil
+		} else if request.IncludeStreamNames && err == nil {
+			earning.StreamNames, err = s.getStreamNames(ctx, earning.StreamIds)
 		}
 	}
 	return &apiv1.ListEarningsResponse{Earnings: earnings, NextPageToken: nextToken}, err

@@ -70,9 +70,9 @@ func (s *service) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) 
 			if err != nil {
 				return nil, err
 			}
-			return requireFound(ledger.GetRelay(ledger.GetRelayIDByNodeKey(key)), "relay with node key %s", key)
+			return requireFound(figures.GetRelay(ledger, ledger.GetRelayIDByNodeKey(key)), "relay with node key %s", key)
 		}
-		return requireFound(ledger.GetRelay(protocol.RelayID(request.GetId())), "relay %d", request.GetId())
+		return requireFound(figures.GetRelay(ledger, protocol.RelayID(request.GetId())), "relay %d", request.GetId())
 	})
 	return recoverNotFound(ctx, s, live, err, func(events *archive.Archive) (*apiv1.Relay, error) { return findRemovedRelay(events, request) })
 }

@@ -1,0 +1,106 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// This file has the pages that show which stream paid which relay: by sponsor, by stream and by relay.
+
+func (s *server) listCharges(ctx context.Context, sponsorID uint32, epoch uint64, requested *apiv1.Page) (*apiv1.ListStatementLinesResponse, error) {
+	return s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{SponsorId: sponsorID, Epochs: getEpochsEndingAt(epoch, 1), Page: requested})
+}
+
+// settledEpoch is the epoch of a page. Older and Newer are 0 when that epoch is not settled.
+type settledEpoch struct{ Epoch, Older, Newer uint64 }
+
+func (p *parameters) parseSettledEpoch(network *apiv1.Network) settledEpoch {
+	epoch, lastEpoch := p.parseID(), network.Status.GetSettledEpoch()
+	if p.err == nil && (epoch == 0 || epoch > lastEpoch) {
+		p.err = fmt.Errorf("%w: settlement of epoch %d", client.ErrNotFound, epoch)
+	}
+	return settledEpoch{Epoch: epoch, Older: epoch - 1, Newer: (epoch + 1) % (lastEpoch + 1)}
+}
+
+type chargesData struct {
+	settledEpoch
+	Sponsor *apiv1.Sponsor
+	*apiv1.ListStatementLinesResponse
+}
+
+func (s *server) loadCharges(ctx context.Context, request *http.Request, network *apiv1.Network) (loaded page, err error) {
+	p := parameters{request: request}
+	data, sponsorID := &chargesData{settledEpoch: p.parseSettledEpoch(network)}, uint32(p.parseUnsigned("sponsor", request.FormValue("sponsor"), 32))
+	if p.err != nil {
+		return page{}, p.err
+	}
+	if data.Sponsor, err = s.client.GetSponsor(ctx, protocol.SponsorID(sponsorID)); err == nil {
+		data.ListStatementLinesResponse, err = s.listCharges(ctx, sponsorID, data.Epoch, p.parsePage())
+	}
+	return page{Template: "charges", Title: fmt.Sprintf("Epoch %d by stream", data.Epoch), Section: "/settlements", Data: data}, err
+}
+
+type streamEpochsData struct {
+	Stream *apiv1.Stream
+	// Charges descend by epoch.
+	Charges       []*apiv1.StatementLine
+	NextPageToken string
+}
+
+func (s *server) loadStreamEpochs(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
+	p := parameters{request: request}
+	epochs, nextPageToken := p.parseEpochPage(network.Status.GetSettledEpoch())
+	id := p.parseID32()
+	if p.err != nil {
+		return page{}, p.err
+	}
+	stream, err := s.client.GetStream(ctx, protocol.StreamID(id))
+	if err != nil {
+		return page{}, err
+	}
+	statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: id, Epochs: epochs, Page: &apiv1.Page{Size: listPageSize}})
+	slices.Reverse(statement.GetLines())
+	data := &streamEpochsData{Stream: stream, Charges: statement.GetLines(), NextPageToken: nextPageToken}
+	return page{Template: "stream_epochs", Title: stream.Settings.GetName() + " by epoch", Section: "/streams", Data: data}, err
+}
+
+type streamPayment struct {
+	StreamID uint32
+	Name     string
+	Amount   uint64
+}
+
+type relayPaymentData struct {
+	settledEpoch
+	RelayID uint32
+	// Earnings is empty for an epoch before the relay joined, and otherwise has one element.
+	Earnings      []*apiv1.Earning
+	Payments      []streamPayment
+	NextPageToken string
+}
+
+func (s *server) loadRelayPayment(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
+	p := parameters{request: request}
+	data := &relayPaymentData{settledEpoch: p.parseSettledEpoch(network), RelayID: uint32(p.parseUnsigned("relay", request.PathValue("relay"), 32))}
+	firstIndex := int(p.parseNumber("page"))
+	if p.err != nil {
+		return page{}, p.err
+	}
+	response, err := s.client.ListEarnings(ctx, &apiv1.ListEarningsRequest{
+		RelayId: data.RelayID, Epochs: getEpochsEndingAt(data.Epoch, 1), IncludeUnpaid: true, IncludeStreams: true, IncludeStreamNames: true, IncludeReductions: true,
+	})
+	data.Earnings = response.GetEarnings()
+	for _, earning := range data.Earnings {
+		for index := range min(len(earning.StreamIds), len(earning.StreamNames), len(earning.StreamAmounts)) {
+			data.Payments = append(data.Payments, streamPayment{earning.StreamIds[index], earning.StreamNames[index], earning.StreamAmounts[index]})
+		}
+	}
+	data.Payments, data.NextPageToken = cutPage(data.Payments, firstIndex)
+	return page{Template: "relay_payment", Title: fmt.Sprintf("Relay %d in epoch %d", data.RelayID, data.Epoch), Section: "/settlements", Data: data}, err
+}

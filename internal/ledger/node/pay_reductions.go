@@ -1,0 +1,53 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/archive"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// streamHistory is a figures.StreamHistory that keeps its first error.
+type streamHistory struct {
+	service *service
+	events  *archive.Archive
+	err     error
+}
+
+func (h *streamHistory) GetStream(id uint32) (stream *apiv1.Stream) {
+	h.service.ledger.read(func(ledger *state.State) { stream = ledger.GetStream(protocol.StreamID(id)) })
+	if stream == nil {
+		var err error
+		stream, err = findRemovedStream(h.events, &apiv1.GetStreamRequest{Id: id})
+		h.err = cmp.Or(h.err, err)
+	}
+	return stream
+}
+
+func (h *streamHistory) GetCharge(stream *apiv1.Stream, epoch uint64) (found *apiv1.StreamCharge) {
+	_, err := h.events.VisitCharges(protocol.SponsorID(stream.GetSponsorId()), protocol.StreamID(stream.GetId()), &apiv1.EpochRange{FirstEpoch: epoch, LastEpoch: epoch},
+		archive.Page{Size: 1}, func(_ uint64, charge *apiv1.StreamCharge) { found = charge.CloneVT() })
+	if !errors.Is(err, archive.ErrChargesOmitted) {
+		h.err = cmp.Or(h.err, err)
+	}
+	return found
+}
+
+// addReductions takes consecutive earnings of relay.
+func (s *service) addReductions(events *archive.Archive, relay *apiv1.Relay, earnings []*apiv1.Earning) error {
+	if len(earnings) == 0 {
+		return nil
+	}
+	first, history := earnings[0].Epoch, &streamHistory{service: s, events: events}
+	earlier := &apiv1.EpochRange{FirstEpoch: max(first-min(first, figures.ReductionContextEpochs), 1, events.GetFirstRetainedEpoch()), LastEpoch: first - 1}
+	var listed []*apiv1.Earning
+	if earlier.FirstEpoch < first {
+		listed, _, history.err = events.ListEarnings(earlier, archive.Page{Size: figures.ReductionContextEpochs}, relay)
+	}
+	figures.AddReductions(append(listed, earnings...), len(listed), s.getCalendar().EpochMs, history)
+	return history.err
+}
