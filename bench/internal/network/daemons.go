@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/daemon/relaynode"
 	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
+	"github.com/streamjury/streamjury/internal/platform/idle"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/relay"
@@ -56,7 +57,8 @@ func serveRelay(config daemonConfig) error {
 	}
 	return relaynode.Run(context.Background(), relaynode.Config{
 		Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener,
-		Limits: relay.Limits{LiveBytesPerSecond: math.MaxUint64}, // Loopback has no link speed.
+		Limits:  relay.Limits{LiveBytesPerSecond: math.MaxUint64}, // Loopback has no link speed.
+		OnReady: func(node *relaynode.Node) { go idle.LimitThreads(context.Background(), node.Server.GetQueueDelay) },
 	})
 }
 

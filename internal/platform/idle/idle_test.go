@@ -19,11 +19,12 @@ func TestProcessIsBusyFromOneReadingAboveItsShare(t *testing.T) {
 	}
 	require.True(t, advance(0, 0))
 	require.False(t, advance(busyDuration, time.Second))
-	require.True(t, advance(40*time.Millisecond, 10*time.Millisecond))
+	require.False(t, advance(minWindow/2, minWindow/2))
+	require.True(t, advance(3*minWindow, minWindow/2))
 	require.True(t, advance(busyDuration-time.Millisecond, 0))
 	require.False(t, advance(time.Millisecond, 0))
 	queueDelay = time.Millisecond
-	require.True(t, advance(time.Second, 0))
+	require.True(t, advance(time.Second, minWindow))
 }
 
 func TestThreadsFollowTheLoadAndAreRestored(t *testing.T) {
@@ -35,7 +36,7 @@ func TestThreadsFollowTheLoadAndAreRestored(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		limitThreads(ctx, &loadMeter{busyDuration: 100 * time.Millisecond, getQueueDelay: func() time.Duration { return 0 }})
+		limitThreads(ctx, &loadMeter{busyDuration: 300 * time.Millisecond, getQueueDelay: func() time.Duration { return 0 }})
 	}()
 	waitForThreadCount := func(expected int, pause time.Duration) {
 		for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) != expected; time.Sleep(pause) {

@@ -10,6 +10,8 @@ import (
 const (
 	// busyShare of one core is the load from which work begins to queue on a single thread.
 	busyShare = 0.25
+	// minWindow is the least CPU time over which that share is measured. It exceeds any one task, such as a handshake.
+	minWindow = 20 * time.Millisecond
 	// busyDuration is how long a process keeps all its threads after it was busy.
 	busyDuration = 10 * time.Second
 )
@@ -31,6 +33,9 @@ type loadMeter struct {
 }
 
 func (m *loadMeter) recordReading(now time.Time, cpuTime time.Duration) (isBusy bool) {
+	if !m.readAt.IsZero() && cpuTime-m.cpuTime < minWindow {
+		return now.Before(m.busyUntil)
+	}
 	if m.readAt.IsZero() || m.getQueueDelay() >= time.Millisecond || (cpuTime-m.cpuTime).Seconds() >= busyShare*now.Sub(m.readAt).Seconds() {
 		m.busyUntil = now.Add(m.busyDuration)
 	}

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readingInterval is user CPU time, so an idle process is not woken to measure itself, and a burst is seen within two intervals.
-const readingInterval = 10 * time.Millisecond
+// readingInterval is user CPU time, so an idle process is not woken to measure itself. The kernel only samples it.
+const readingInterval = 4 * time.Millisecond
 
 func limitThreads(ctx context.Context, meter *loadMeter) {
 	threadCount, signals := runtime.GOMAXPROCS(0), make(chan os.Signal, 1)
