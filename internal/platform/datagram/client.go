@@ -23,8 +23,10 @@ import (
 // minRetransmitDelay is that of TCP's first packet.
 const minRetransmitDelay = time.Second
 
-// GetRetransmitDelay returns the time after which an answer that is expected within delay counts as lost.
-func GetRetransmitDelay(delay time.Duration) time.Duration { return minRetransmitDelay + 2*delay }
+// GetRetransmitDelay returns the time after which an answer counts as lost, if an offer has taken roundTrip.
+func GetRetransmitDelay(roundTrip time.Duration) time.Duration {
+	return minRetransmitDelay + 2*roundTrip
+}
 
 // Offer is a server's answer to a hello. The server holds Key.
 type Offer struct {
@@ -39,6 +41,8 @@ type Exchange struct {
 	// Label selects the server's queue, and is not encrypted.
 	Label   string
 	Request []byte
+	// MaxWait is that of the label's queue. An offer states the expected wait for the empty label.
+	MaxWait time.Duration
 	// AcceptOffer decides whether the server gets Request. Its error ends the exchange.
 	AcceptOffer func(Offer) error
 }
@@ -71,8 +75,8 @@ func (e Exchange) Run(ctx context.Context, socket net.Conn) ([]byte, error) {
 		return nil, err
 	}
 	var response partialResponse
-	for delay := GetRetransmitDelay(offer.Delay + offer.expectedWait); ; delay = retry.AddJitter(2 * delay) {
-		if err := c.sendPacket(request, time.Now().Add(delay), response.addPacket); err == nil {
+	for wait, delay := min(offer.expectedWait, e.MaxWait), GetRetransmitDelay(offer.Delay); ; wait, delay = 0, retry.AddJitter(2*delay) {
+		if err := c.sendPacket(request, time.Now().Add(wait+delay), response.addPacket); err == nil {
 			break
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, err
@@ -119,7 +123,7 @@ func parseOffer(input cryptobyte.String) *parsedOffer {
 		!input.CopyBytes(offer.Key[:]) || !input.ReadBytes(&signature, identity.SignatureSize) || !offer.Key.Verify(offerDomain, protocol.NetworkID{}, offer.hpkeKey, signature) {
 		return nil
 	}
-	offer.Credential, offer.expectedWait = input, min(overload.ParseDuration(wait), MaxWait)
+	offer.Credential, offer.expectedWait = input, overload.ParseDuration(wait)
 	return offer
 }
 

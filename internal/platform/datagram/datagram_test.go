@@ -112,6 +112,23 @@ func TestPartsOfSeveralTransmissionsMakeOneResponse(t *testing.T) {
 	})
 }
 
+func TestLostRequestIsRepeatedSoonAfterTheExpectedWait(t *testing.T) {
+	for maxWait, expected := range map[time.Duration]time.Duration{20 * time.Second: 11080 * time.Millisecond, 2 * time.Second: 3080 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			f := startFixture(t, 1, func(packet *datagramtest.Packet) bool {
+				if packet.Content[0] == typeOffer {
+					overload.AppendDuration(packet.Content[:25], 10*time.Second)
+				}
+				return packet.Content[0] != typeRequest || time.Since(startedAt) > time.Second
+			})
+			_, err := datagram.Exchange{MaxWait: maxWait, AcceptOffer: func(datagram.Offer) error { return nil }}.Run(t.Context(), f.Dial())
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(startedAt))
+		})
+	}
+}
+
 func TestReplayGetsNoNewAnswerAndFewPackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, 1, nil)

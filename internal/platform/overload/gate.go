@@ -28,7 +28,10 @@ const (
 	// intervalSampleCount is the number of rounds over which Queue.interval is the median. The few rounds that accept a burst
 	// take hundreds of times as long as the later ones, and a mean would keep its refused callers from an idle server.
 	intervalSampleCount = 128
+	// minSampleCount keeps one pause of the process from setting the interval.
+	minSampleCount = 5
 	// arrivalsPerAdmission is the number of callers that a server can queue or refuse in the time for which it serves one.
+	// It is about 5 for TLS, whose retries then start late.
 	arrivalsPerAdmission = 10
 )
 
@@ -278,7 +281,9 @@ func (q *Queue) admitTurnLocked() int {
 
 func (q *Queue) recordIntervalLocked(sample time.Duration) {
 	q.samples[q.sampleCount%intervalSampleCount] = sample
-	q.sampleCount++
+	if q.sampleCount++; q.sampleCount < minSampleCount {
+		return
+	}
 	samples := q.samples
 	sorted := samples[:min(q.sampleCount, intervalSampleCount)]
 	slices.Sort(sorted)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -143,7 +144,7 @@ func TestColdBurstIsScheduledAtTheRateThatFollowsIt(t *testing.T) {
 		const serviceTime, burstSize = time.Millisecond, 30 * roundSize
 		gate, runRound := newSteppedGate(t)
 		queue := gate.NewQueue(QueueLimits{MaxLength: 1 << 16, MaxWait: time.Hour})
-		for range 5 {
+		for range minSampleCount + 1 {
 			for range burstSize {
 				queue.RunInTurn(Source{}, func(*BusyError) {})
 			}
@@ -151,7 +152,7 @@ func TestColdBurstIsScheduledAtTheRateThatFollowsIt(t *testing.T) {
 			time.Sleep(roundSize*serviceTime + burstSize*serviceTime/arrivalsPerAdmission)
 			runRound()
 		}
-		require.Equal(t, 5*(burstSize-roundSize)*serviceTime, queue.GetExpectedWait())
+		require.Equal(t, (minSampleCount+1)*(burstSize-roundSize)*serviceTime, queue.GetExpectedWait())
 	})
 }
 
@@ -171,8 +172,8 @@ func TestTaskIsRefusedIfItWouldWaitOrHasWaitedTooLong(t *testing.T) {
 				require.Equal(t, isRefused, <-results != nil)
 			}
 		}
-		addTasks(4 * roundSize)
-		for range 2 {
+		addTasks(8 * roundSize)
+		for range 6 {
 			time.Sleep(roundSize * 100 * time.Millisecond)
 			runRound()
 			requireResults(roundSize, false)
@@ -187,5 +188,19 @@ func TestTaskIsRefusedIfItWouldWaitOrHasWaitedTooLong(t *testing.T) {
 		addTasks(200) // The pause limits no later burst.
 		require.Equal(t, 200, len(results)+queue.waiters.Len())
 		requireResults(len(results), false)
+	})
+}
+
+func TestOneSlowFirstRoundRefusesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, runRound := newSteppedGate(t)
+		queue := gate.NewQueue(QueueLimits{MaxLength: 1 << 16, MaxWait: 20 * time.Second})
+		for _, duration := range []time.Duration{0, 10 * time.Second, 0, 0, 0, 0, 0} {
+			for range 1000 {
+				queue.RunInTurn(Source{}, func(refusal *BusyError) { assert.Nil(t, refusal) })
+			}
+			time.Sleep(duration + time.Millisecond)
+			runRound()
+		}
 	})
 }

@@ -15,11 +15,11 @@ func DelayHandshakeACKs(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-// tuneListener also repeats a SYN-ACK only once. A client repeats its SYN anyway, and on a saturated link each copy draws a reset.
+// tuneListener also repeats a SYN-ACK only twice, which covers 7 s. A client repeats its SYN anyway, and on a saturated link each copy draws a reset.
 func tuneListener(listener syscall.RawConn) {
 	_ = DelayHandshakeACKs("", "", listener) // A failure costs only packets.
 	_ = listener.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_SYNCNT, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_SYNCNT, 2)
 	})
 }
 

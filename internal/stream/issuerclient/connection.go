@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -40,8 +41,8 @@ const (
 	// backlogTimeout adds to a handshake that follows a silent one. A sudden storm can delay even the queue notices past
 	// requestTimeout, and clients that then reconnect at that interval would keep it so.
 	backlogTimeout = 10 * time.Second
-	// singleSYNTimeout precedes TCP's first retransmission. One attempt in fullDialInterval has none, for a path that is slower.
-	singleSYNTimeout, fullDialInterval = 900 * time.Millisecond, 16
+	// singleSYNTimeout precedes TCP's first retransmission.
+	singleSYNTimeout = 900 * time.Millisecond
 	// subscriberIdleTimeout frees the issuer's connection slot long before the subscriber's next request, epochs later.
 	subscriberIdleTimeout = time.Second
 )
@@ -143,10 +144,11 @@ func (c *issuerConnection) dialIssuer(ctx context.Context, dial transport.DialFu
 }
 
 // dialSocket sends one SYN for most joins that follow a timeout. TCP would send five, and reset each late answer, which keeps
-// the link of a crowd saturated.
+// the link of a crowd saturated. Attempts 1, 4, 16, 64 and so on serve a path that is slower than singleSYNTimeout.
 func (c *issuerConnection) dialSocket(ctx context.Context, dial transport.DialFunc, address string) (net.Conn, error) {
 	dialContext := ctx
-	if getRenewalPass(ctx) == "" && c.silence.GetTimeoutCount()%fullDialInterval != 0 {
+	attempt := uint(c.silence.GetTimeoutCount() + 1)
+	if isPowerOfFour := bits.OnesCount(attempt) == 1 && bits.Len(attempt)%2 == 1; !isPowerOfFour && getRenewalPass(ctx) == "" {
 		var cancel context.CancelFunc
 		dialContext, cancel = context.WithTimeout(ctx, singleSYNTimeout)
 		defer cancel()

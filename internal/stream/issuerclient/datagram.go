@@ -19,6 +19,8 @@ const (
 	tlsDelay = time.Second
 	// blockedDuration is the time after which a client tries datagrams again. A lost hello looks like a firewall.
 	blockedDuration = time.Hour
+	// maxDeferringTimeouts ends the effect of a slowOffer, because a slow path may also drop the larger datagrams.
+	maxDeferringTimeouts = 15
 )
 
 // datagramPath is what a client has learned about datagrams on its network.
@@ -74,9 +76,8 @@ func (p *Pool) issueTickets(ctx context.Context, issuer Issuer, request *apiv1.I
 	return response, err
 }
 
-// isTLSDeferred does not outlast fullDialInterval timeouts, because a slow path may also drop the larger datagrams.
 func (a ticketAttempt) isTLSDeferred() bool {
-	return a.pool.datagrams.getLinkDelay() > 0 && a.connection.silence.GetTimeoutCount() < fullDialInterval
+	return a.pool.datagrams.getLinkDelay() > 0 && a.connection.silence.GetTimeoutCount() < maxDeferringTimeouts
 }
 
 // runBothTransports uses TLS after a datagram has failed, and from tlsDelay until an offer.
@@ -141,13 +142,17 @@ func (a ticketAttempt) startExchange(ctx context.Context) (_ <-chan struct{}, _ 
 	offered, results := make(chan struct{}), make(chan ticketsResult, 1)
 	exchangeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var timer *time.Timer
-	acceptOffer := func(offer datagram.Offer) error {
+	exchange := datagram.Exchange{Label: getRenewalPass(ctx), MaxWait: datagram.MaxWait}
+	if exchange.Label != "" {
+		exchange.MaxWait = overload.MaxSilentWait
+	}
+	exchange.AcceptOffer = func(offer datagram.Offer) error {
 		err := a.issuer.Trust.verifyKey(offer.Key, offer.Credential)
 		if err == nil && offer.Delay > tlsDelay {
 			a.pool.datagrams.slowOffer.Store(&slowOffer{offer.Delay, time.Now()})
 		}
 		if err = errors.Join(err, ctx.Err()); err == nil {
-			timeout := datagram.MaxWait + datagram.GetRetransmitDelay(offer.Delay)
+			timeout := exchange.MaxWait + datagram.GetRetransmitDelay(offer.Delay) + requestTimeout
 			a.connection.extendTimeout(timeout)
 			timer = time.AfterFunc(timeout, cancel)
 			close(offered)
@@ -155,7 +160,7 @@ func (a ticketAttempt) startExchange(ctx context.Context) (_ <-chan struct{}, _ 
 		return err
 	}
 	go func() {
-		response, err := a.runExchange(exchangeContext, datagram.Exchange{Label: getRenewalPass(ctx), AcceptOffer: acceptOffer})
+		response, err := a.runExchange(exchangeContext, exchange)
 		if timer != nil {
 			timer.Stop()
 			a.connection.extendTimeout(0)

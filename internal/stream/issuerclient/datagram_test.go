@@ -106,7 +106,7 @@ func TestTLSFollowsEveryFailureOfADatagram(t *testing.T) {
 		"a Dial that ignores network":     {udpReplacement: "tcp", expected: byTLS, expectedLater: byTLS},
 		"another server at the port":      {hasOtherKey: true, expected: byTLS, expectedLater: byTLS},
 		"a firewall":                      {drops: func(*datagramtest.Packet) bool { return true }, expected: outcome{"tls", time.Second}, expectedLater: byTLS},
-		"a path that drops large packets": {drops: func(p *datagramtest.Packet) bool { return len(p.Content) > 1000 }, expected: outcome{"tls", 21 * time.Second}, expectedLater: byTLS},
+		"a path that drops large packets": {drops: func(p *datagramtest.Packet) bool { return len(p.Content) > 1000 }, expected: outcome{"tls", 26 * time.Second}, expectedLater: byTLS},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -155,6 +155,26 @@ func TestIssuerThatIsSilentOnBothTransportsCostsOneTimeout(t *testing.T) {
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			require.Equal(t, requestTimeout, time.Since(startedAt))
 		}
+	})
+}
+
+func TestSlowPathWithoutDatagramsJoinsSoonAfterASilentIssuer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer, startedAt := startStubIssuer(t, identity.PrivateKey{}, nil), time.Now()
+		pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
+			if network == "udp" {
+				return nil, errors.ErrUnsupported
+			} else if err := retry.Sleep(ctx, map[bool]time.Duration{true: time.Hour, false: 2 * time.Second}[address == "issuer:0"]); err != nil {
+				return nil, err
+			}
+			return issuer.dial(ctx, network, address)
+		})
+		defer pool.Close()
+		for index := range 4 {
+			_, err := issuer.requestTicket(t.Context(), pool, fmt.Sprint("issuer:", index), "")
+			require.Equal(t, index == 3, err == nil, err)
+		}
+		require.Equal(t, 3*requestTimeout+2*time.Second, time.Since(startedAt))
 	})
 }
 
