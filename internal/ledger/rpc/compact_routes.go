@@ -11,30 +11,35 @@ import (
 // RouteCompactor removes from the routes of one update what an earlier one has stated, or restores it, as
 // WatchRequest.accepts_compact_routes defines. The zero value is ready for the first part.
 type RouteCompactor struct {
-	// previous is the last route, with all its fields.
+	// previous has the publisher's and the sponsor's fields of the last route.
 	previous  *apiv1.StreamRoute
 	endpoints map[uint32]*apiv1.RelayEndpoint
 }
 
-// CompactRoutes replaces the elements of part.Routes, and modifies no route.
+// CompactRoutes modifies the routes of part, but no value that they refer to except their lists of relays.
 func (c *RouteCompactor) CompactRoutes(part *apiv1.WatchUpdate) {
 	part.HasCompactRoutes = len(part.Routes) > 0
-	for index, route := range part.Routes {
-		compact := route.CloneVT()
-		if bytes.Equal(route.PublisherKey, c.previous.GetPublisherKey()) {
-			compact.PublisherKey = nil
+	if c.previous == nil && part.HasCompactRoutes {
+		c.previous = new(apiv1.StreamRoute)
+	}
+	for _, route := range part.Routes {
+		if bytes.Equal(route.PublisherKey, c.previous.PublisherKey) {
+			route.PublisherKey = nil
+		} else {
+			c.previous.PublisherKey = route.PublisherKey
 		}
 		if hasEqualSponsorFields(route, c.previous) {
-			copySponsorFields(compact, nil)
+			copySponsorFields(route, nil)
+		} else {
+			copySponsorFields(c.previous, route)
 		}
 		for position, endpoint := range route.Relays {
 			if endpoint.EqualVT(c.endpoints[endpoint.GetRelayId()]) {
-				compact.Relays[position] = &apiv1.RelayEndpoint{RelayId: endpoint.GetRelayId()}
+				route.Relays[position] = &apiv1.RelayEndpoint{RelayId: endpoint.GetRelayId()}
 			} else {
 				c.addEndpoint(endpoint)
 			}
 		}
-		part.Routes[index], c.previous = compact, route
 	}
 }
 

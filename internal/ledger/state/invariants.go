@@ -130,6 +130,9 @@ func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 	if record.LockedDeposits != expectedLocked || record.LockedDeposits > record.Stake {
 		return fmt.Errorf("locked_deposits is %d, stake is %d and its open flags lock %d", record.LockedDeposits, record.Stake, expectedLocked)
 	}
+	if expected := newEndpoint(record); !r.endpoint.EqualVT(expected) {
+		return fmt.Errorf("endpoint is {%v}, expected {%v}", r.endpoint, expected)
+	}
 	if record.OpenCaseId != 0 && s.court.GetCase(protocol.CaseID(record.OpenCaseId)) == nil {
 		return fmt.Errorf("open_case_id %d is not an open case", record.OpenCaseId)
 	}

@@ -196,7 +196,7 @@ func (s *State) GetStreamIDsOfPublisher(key identity.PublicKey) []protocol.Strea
 	return slices.Clone(s.streamsByPublisher[key])
 }
 
-// GetStreamRoute returns nil unless the stream is open.
+// GetStreamRoute returns nil unless the stream is open. Routes share their endpoints, which the caller may keep but not modify.
 func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 	found := lookUp(s.streams, id)
 	if found == nil || !found.isOpen() {
@@ -243,22 +243,22 @@ func (s *State) newRoute(found *stream, relayIDs []uint32) *apiv1.StreamRoute {
 		route.EarlierPublisherKeys = append(route.EarlierPublisherKeys, slices.Clone(key))
 	}
 	for position, relayID := range relayIDs {
-		route.Relays[position] = newEndpoint(lookUp(s.relays, relayID))
+		if holder := lookUp(s.relays, relayID); holder != nil {
+			route.Relays[position] = holder.endpoint
+		} else {
+			route.Relays[position] = new(apiv1.RelayEndpoint)
+		}
 	}
 	return route
 }
 
-// newEndpoint returns the empty endpoint of a vacant position for a nil relay.
-func newEndpoint(r *relay) *apiv1.RelayEndpoint {
-	if r == nil {
-		return new(apiv1.RelayEndpoint)
-	}
+func newEndpoint(record *apiv1.Relay) *apiv1.RelayEndpoint {
 	return &apiv1.RelayEndpoint{
-		RelayId:      r.Record.Id,
-		NodeKey:      slices.Clone(r.Record.NodeKey),
-		Address:      r.Record.Address,
-		WebsocketUrl: r.Record.WebsocketUrl,
-		Capacity:     r.Record.Capacity,
+		RelayId:      record.Id,
+		NodeKey:      slices.Clone(record.NodeKey),
+		Address:      record.Address,
+		WebsocketUrl: record.WebsocketUrl,
+		Capacity:     record.Capacity,
 	}
 }
 
@@ -268,7 +268,7 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 	if found == nil {
 		return nil
 	}
-	target := &apiv1.AuditTarget{Relay: newEndpoint(found), Streams: make([]*apiv1.AuditStream, len(found.assignments)), IsExcused: found.Record.Absent && s.isSharedOutage()}
+	target := &apiv1.AuditTarget{Relay: found.endpoint.CloneVT(), Streams: make([]*apiv1.AuditStream, len(found.assignments)), IsExcused: found.Record.Absent && s.isSharedOutage()}
 	target.HasJury = court.HasJury(s.getOpenCase(found))
 	for index, assigned := range found.assignments {
 		audited := lookUp(s.streams, assigned.streamID)

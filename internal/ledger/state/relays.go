@@ -26,6 +26,8 @@ type relay struct {
 	load         uint64       // Sum of the weights of the assigned streams, which rules 1 balance.
 	assignedLoad positionLoad // Sum over the assigned streams, which rules 2 balance.
 	presence     *list.Element
+	// endpoint is replaced, never modified, so that routes can share it.
+	endpoint *apiv1.RelayEndpoint
 }
 
 func (r *relay) getID() protocol.RelayID { return protocol.RelayID(r.Record.Id) }
@@ -49,7 +51,7 @@ func (s *State) isAssignable(r *relay) bool {
 
 // addRelay stores a new or restored relay and enters it in every index.
 func (s *State) addRelay(stored *statepb.RelayState) *relay {
-	added := &relay{RelayState: stored}
+	added := &relay{RelayState: stored, endpoint: newEndpoint(stored.Record)}
 	s.relays.add(added.Record.Id, added)
 	s.relaysByNodeKey[identity.PublicKey(added.Record.NodeKey)] = added
 	for _, key := range added.RetiredNodeKeys {

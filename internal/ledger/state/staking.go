@@ -200,6 +200,7 @@ func (s *State) replaceNodeKey(signer identity.PublicKey, replacement *apiv1.Rep
 }
 
 func (s *State) markEndpointChanged(r *relay) {
+	r.endpoint = newEndpoint(r.Record)
 	s.markRelayChanged(r)
 	for _, assigned := range r.assignments {
 		s.markRouteChanged(lookUp(s.streams, assigned.streamID))

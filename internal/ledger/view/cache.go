@@ -52,8 +52,10 @@ func encodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, snapshot
 		Members:     snapshot.Members,
 		Relay:       snapshot.Relay,
 		Sponsors:    slices.Collect(maps.Values(snapshot.Sponsors)),
-		Routes:      slices.Collect(maps.Values(snapshot.Routes)),
 		Cases:       slices.Collect(maps.Values(snapshot.Cases)),
+	}
+	for _, route := range snapshot.Routes {
+		update.Routes = append(update.Routes, route.CloneVT())
 	}
 	new(rpc.RouteCompactor).CompactRoutes(update)
 	body, err := update.MarshalVT()
