@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // A batch ends at either limit. Several hundred signatures approach the lowest cost of batch verification.
@@ -86,5 +87,5 @@ func (b *recordBatch) decode(network protocol.NetworkID) {
 		}
 		entries = append(entries, record.Entry)
 	}
-	b.entries = machine.CheckProposals(network, entries)
+	b.entries = machine.CheckProposals(transaction.NewLibraryVerifier(network), entries)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
 // minChunkSize is the number of signatures from which a batch verification is near its lowest cost for each.
@@ -15,13 +16,15 @@ const minChunkSize = 16
 func CheckInParallel(network protocol.NetworkID, commands [][]byte) []Proposal {
 	chunkCount := min(len(commands)/minChunkSize, runtime.GOMAXPROCS(0))
 	if chunkCount <= 1 {
-		return CheckProposals(network, commands)
+		return CheckProposals(transaction.NewVerifier(network), commands)
 	}
 	proposals := make([]Proposal, len(commands))
 	var chunks sync.WaitGroup
 	for index := range chunkCount {
 		start, end := index*len(commands)/chunkCount, (index+1)*len(commands)/chunkCount
-		chunks.Go(func() { copy(proposals[start:end], CheckProposals(network, commands[start:end])) })
+		chunks.Go(func() {
+			copy(proposals[start:end], CheckProposals(transaction.NewVerifier(network), commands[start:end]))
+		})
 	}
 	chunks.Wait()
 	return proposals

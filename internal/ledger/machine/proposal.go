@@ -7,7 +7,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/attestation"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
@@ -21,10 +20,9 @@ type Proposal struct {
 	err error
 }
 
-// CheckProposals decodes commands and verifies the signatures of their transactions. It may run beside Machine.Apply.
-func CheckProposals(network protocol.NetworkID, commands [][]byte) []Proposal {
+// CheckProposals decodes commands and verifies the signatures of their transactions with an unused verifier. It may run beside Machine.Apply.
+func CheckProposals(verifier *transaction.Verifier, commands [][]byte) []Proposal {
 	proposals := make([]Proposal, len(commands))
-	verifier := transaction.NewVerifier(network)
 	var verifiedIndexes []int
 	for index, command := range commands {
 		proposal := &proposals[index]
@@ -44,7 +42,7 @@ func CheckProposals(network protocol.NetworkID, commands [][]byte) []Proposal {
 // Apply applies one command of the log, which any member may have proposed. No input makes it fail: an invalid entry
 // is ignored.
 func (m *Machine) Apply(command []byte) Applied {
-	return m.ApplyProposal(CheckProposals(m.state.GetNetworkID(), [][]byte{command})[0])
+	return m.ApplyProposal(CheckProposals(transaction.NewVerifier(m.state.GetNetworkID()), [][]byte{command})[0])
 }
 
 // ApplyProposal is Apply for a result of CheckProposals.

@@ -15,9 +15,9 @@ func TestCachedVerificationAgreesWithVerify(t *testing.T) {
 	signers := []identity.PrivateKey{identity.GenerateKey(), identity.GenerateKey(), identity.GenerateKey()}
 	// The identity point has small order, and accepts the signature (identity, 0) under a lax verifier.
 	smallOrderKey, smallOrderSignature := identity.PublicKey{1}, append([]byte{1}, make([]byte, identity.SignatureSize-1)...)
-	keys := identity.NewTableCache(3, 2)
-	for _, batchSize := range []int{1, 20, 3000, 200} { // The third earns tables, and evicts one.
-		verifier := identity.NewBatchVerifier(keys)
+	caches := []identity.TableCache{identity.NewTableCache(3, 2), identity.NewTableCache(3, 0)}
+	for run, batchSize := range []int{1, 20, 3000, 200, 1, 20, 3000, 200} { // The largest earns tables, and evicts one.
+		verifier := identity.NewBatchVerifier(caches[run/4])
 		var expected []bool
 		for index := range batchSize {
 			key, signature := signers[index%3].Public(), signers[index%3].Sign(domain, network, []byte(payload))

@@ -27,7 +27,7 @@ var getBaseTable = sync.OnceValue(func() *pointTable { return newPointTable(edwa
 // concurrent use.
 type TableCache struct {
 	keys *lru.Cache[PublicKey, *tabledKey]
-	// tableOwners is never read, so it evicts the oldest table. A key that is still busy soon earns another.
+	// tableOwners is never read, so it evicts the oldest table. A key that is still busy soon earns another. It is nil for a tableCount of 0.
 	tableOwners *lru.Cache[*tabledKey, struct{}]
 }
 
@@ -40,7 +40,7 @@ type tabledKey struct {
 	negatedTable atomic.Pointer[pointTable]
 }
 
-// NewTableCache returns an empty cache for keyCount keys of 1.5 KB, of which tableCount have a table. Both must be positive.
+// NewTableCache returns an empty cache for keyCount keys of 1.5 KB, of which tableCount have a table. keyCount must be positive.
 func NewTableCache(keyCount, tableCount int) (c TableCache) {
 	c.keys, _ = lru.New[PublicKey, *tabledKey](keyCount)
 	c.tableOwners, _ = lru.NewWithEvict(tableCount, func(owner *tabledKey, _ struct{}) {
@@ -83,7 +83,7 @@ func (c TableCache) countValidSignature(known *tabledKey) {
 	case 1:
 		c.keys.ContainsOrAdd(known.key, known)
 	case 1 + tableThreshold:
-		if point, err := new(edwards25519.Point).SetBytes(known.key[:]); err == nil {
+		if point, err := new(edwards25519.Point).SetBytes(known.key[:]); err == nil && c.tableOwners != nil {
 			known.negatedTable.Store(newPointTable(point.Negate(point), keyWindowBits))
 			c.tableOwners.Add(known, struct{}{})
 		}

@@ -12,7 +12,11 @@ import (
 )
 
 // signerKeys has capacity for every relay, publisher and sponsor of the full scale. Its tables take up to 40 MiB.
-var signerKeys = identity.NewTableCache(16_384, 256)
+var signerKeys = identity.NewTableCache(signerKeyCount, 256)
+
+var untabledSignerKeys = identity.NewTableCache(signerKeyCount, 0)
+
+const signerKeyCount = 16_384
 
 // verifiedDigests spares a node the second and third check of a transaction that its API takes, applies and confirms.
 var verifiedDigests digestCache
@@ -63,6 +67,13 @@ type addedTransaction struct {
 // NewVerifier returns a verifier for one call of Verify.
 func NewVerifier(network protocol.NetworkID) *Verifier {
 	return &Verifier{network: network, batch: identity.NewBatchVerifier(signerKeys), positions: map[protocol.Hash]int{}}
+}
+
+// NewLibraryVerifier is NewVerifier without tables. A history that it checks then does not depend on their arithmetic.
+func NewLibraryVerifier(network protocol.NetworkID) *Verifier {
+	verifier := NewVerifier(network)
+	verifier.batch = identity.NewBatchVerifier(untabledSignerKeys)
+	return verifier
 }
 
 // Add takes a transaction and the result of its Decode.
