@@ -160,6 +160,9 @@ func (o *Observer) applyEvent(event *apiv1.Event, reportedAt time.Duration) stri
 	switch kind := event.Kind.(type) {
 	case *apiv1.Event_RelayChanged:
 		o.registerRelay(kind.RelayChanged)
+		if outcome := o.getOutcome(kind.RelayChanged.Id); kind.RelayChanged.Status == apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE {
+			outcome.MaintenanceTimes = append(outcome.MaintenanceTimes, reportedAt)
+		}
 	case *apiv1.Event_MembershipFrozen:
 		o.recordMembership(kind.MembershipFrozen)
 	case *apiv1.Event_CaseOpened:

@@ -92,8 +92,10 @@ type RelayOutcome struct {
 	SlashedAmount   protocol.Amount `json:"slashed,omitempty"`
 	SuspensionCount int             `json:"suspensions,omitempty"`
 	// UnexplainedSuspensionCount is the part of SuspensionCount that follows no planned downtime of the relay.
-	UnexplainedSuspensionCount int             `json:"unexplained_suspensions,omitempty"`
-	LostDeposits               protocol.Amount `json:"lost_deposits,omitempty"`
+	UnexplainedSuspensionCount int `json:"unexplained_suspensions,omitempty"`
+	// MaintenanceTimes holds when the ledger reported it as in maintenance.
+	MaintenanceTimes []time.Duration `json:"maintenance_times,omitempty"`
+	LostDeposits     protocol.Amount `json:"lost_deposits,omitempty"`
 	// Pay is its settled pay for the epochs of the traffic time, less what was deducted and forfeited.
 	Pay int64 `json:"pay,omitempty"`
 	// AssignedPay is the pay for all of its time on streams; AvailablePay excludes its planned downtime.

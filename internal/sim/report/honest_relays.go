@@ -2,6 +2,8 @@ package report
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
@@ -29,6 +31,12 @@ func (r *run) checkHonestRelays(violations, faultDependent findings) {
 		// A suspended relay holds no stream, so the comparison of its pay cannot show a wrong suspension.
 		if outcome.UnexplainedSuspensionCount > 0 {
 			suspensions = append(suspensions, fmt.Sprintf("P8: %s was suspended although it had been available", name))
+		}
+		if slices.ContainsFunc(outcome.MaintenanceTimes, func(at time.Duration) bool {
+			bucketIndex, isInTrafficTime := r.plan.Buckets.FindIndex(at)
+			return isInTrafficTime && slices.Contains(r.selectUndisturbedBuckets(index).indexes, bucketIndex)
+		}) {
+			suspensions = append(suspensions, fmt.Sprintf("P8: %s entered maintenance although its link had no fault", name))
 		}
 		if stake := r.plan.Pool.Relays[index].Stake; float64(min(int64(outcome.LostDeposits), -outcome.CaseGain)) > maxLostDepositFraction*float64(stake) {
 			drained = append(drained, fmt.Sprintf("P5: %s lost deposits of %d from a stake of %d", name, outcome.LostDeposits, stake))

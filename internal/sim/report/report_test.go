@@ -150,6 +150,7 @@ func TestEachViolationIsFound(t *testing.T) {
 			r.coordinator.Coordinator.Ledger.RecordWaits = []workload.Interval{{End: 5 * time.Second}}
 		},
 		"although it had been available": func(r *result) { r.honest.UnexplainedSuspensionCount = 1 },
+		"although its link had no fault": func(r *result) { r.honest.MaintenanceTimes = []time.Duration{50 * time.Second} },
 		"lost deposits of 9000":          func(r *result) { r.honest.LostDeposits, r.honest.CaseGain = 9000, -9000 },
 		"drew 35 of 100 seats": func(r *result) {
 			ledger := &r.coordinator.Coordinator.Ledger
