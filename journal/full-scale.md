@@ -5,3 +5,5 @@
 ## The questions for a cluster
 1. Does a tenth of the network keep its promises through the partition, the loss of a tenth of the machines and of half of the issuers? With 200,000 separate devices it
    needs about 19 cores that nothing else uses, for 35 minutes, and its answer decides whether the full size is worth its cost.
+2. Do joins by datagram carry a tenth of the devices through one issuer host, at once and within 60 s? Only the cluster has the link that collapsed. And how many
+   workers does the storm of dials after a publisher's loss need?
