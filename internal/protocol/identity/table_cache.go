@@ -43,6 +43,9 @@ type tabledKey struct {
 // NewTableCache returns an empty cache for keyCount keys of 1.5 KB, of which tableCount have a table. keyCount must be positive.
 func NewTableCache(keyCount, tableCount int) (c TableCache) {
 	c.keys, _ = lru.New[PublicKey, *tabledKey](keyCount)
+	if tableCount == 0 {
+		return c
+	}
 	c.tableOwners, _ = lru.NewWithEvict(tableCount, func(owner *tabledKey, _ struct{}) {
 		owner.negatedTable.Store(nil)
 		owner.validCount.Store(1)
