@@ -56,6 +56,7 @@ type Gate struct {
 	// freeCount callers may still start in this round. It is 0 while isDispatching.
 	freeCount     int
 	isDispatching bool
+	refusedCount  uint64
 }
 
 // NewGate returns a Gate without queues.
@@ -75,6 +76,16 @@ func NewGate() (*Gate, error) {
 
 // Close admits every present and later caller.
 func (g *Gate) Close() error { return errors.Join(g.pipe[0].Close(), g.pipe[1].Close()) }
+
+// GetLoad returns the longest expected wait of the gate's queues, and the number of callers that they have ever refused.
+func (g *Gate) GetLoad() (longestWait time.Duration, refusedCount uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, queue := range g.queues {
+		longestWait = max(longestWait, queue.getExpectedWaitLocked())
+	}
+	return longestWait, g.refusedCount
+}
 
 // QueueLimits configure a Queue.
 type QueueLimits struct {
@@ -169,7 +180,7 @@ func (q *Queue) RunInTurn(source Source, task func(*BusyError)) {
 	waiting, refusal := q.addWaiterWithin(q.limits.MaxWait, source, func() {
 		var refusal *BusyError
 		if time.Now().After(giveUpAt) {
-			refusal = q.retries.scheduleRetry(q.interval, q.waiters.Len())
+			refusal = q.refuseLocked()
 		}
 		go task(refusal)
 	})
@@ -208,8 +219,9 @@ func (q *Queue) addWaiterWithin(maxExpectedWait time.Duration, source Source, in
 		g.freeCount--
 		return nil, nil
 	case freeLength <= 0:
-		return nil, q.retries.scheduleRetry(q.interval, q.waiters.Len())
+		return nil, q.refuseLocked()
 	case state != nil && source.isLimited() && state.waiterCount*sourceShareDivisor >= freeLength:
+		g.refusedCount++
 		return nil, state.retries.scheduleRetry(q.interval*time.Duration(q.waiters.Len())/time.Duration(state.waiterCount), state.waiterCount)
 	case state == nil:
 		state = new(sourceState)
@@ -223,6 +235,11 @@ func (q *Queue) addWaiterWithin(maxExpectedWait time.Duration, source Source, in
 		go g.dispatchRounds()
 	}
 	return added, nil
+}
+
+func (q *Queue) refuseLocked() *BusyError {
+	q.gate.refusedCount++
+	return q.retries.scheduleRetry(q.interval, q.waiters.Len())
 }
 
 func (q *Queue) awaitAdmission(ctx context.Context, waiting *waiter) error {
@@ -243,7 +260,7 @@ func (q *Queue) endWait(waiting *waiter, departure error) error {
 	defer q.gate.mutex.Unlock()
 	if waiting.element != nil {
 		if q.removeWaiterLocked(waiting); departure == nil {
-			return q.retries.scheduleRetry(q.interval, q.waiters.Len())
+			return q.refuseLocked()
 		}
 	}
 	return departure

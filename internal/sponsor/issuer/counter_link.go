@@ -36,11 +36,13 @@ type eventQueue struct {
 	added chan struct{}
 }
 
-func (q *eventQueue) isFull() bool {
+func (q *eventQueue) getLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.events) >= maxQueuedEvents
+	return len(q.events)
 }
+
+func (q *eventQueue) isFull() bool { return q.getLength() >= maxQueuedEvents }
 
 // addEvent has no limit, because its callers check isFull before they sign.
 func (q *eventQueue) addEvent(event *apiv1.TicketEvent) {

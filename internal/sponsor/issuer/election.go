@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
+	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
@@ -38,6 +39,8 @@ type election struct {
 	due chan struct{}
 	// connectedAt is when the issuer last saw that it has the ledger, or nil.
 	connectedAt atomic.Pointer[time.Time]
+	// silentSince is when the counter first left a status call unanswered, or zero. Only electCounter uses it.
+	silentSince time.Time
 	// heardAt maps an issuer's index to the protocol.Timestamp of its last ticket events.
 	heardAt sync.Map
 }
@@ -74,10 +77,13 @@ func (i *Issuer) followCounter(ctx context.Context) {
 }
 
 func (i *Issuer) electCounter(ctx context.Context) {
-	address := i.findCounter(ctx, i.getRoutes().getIssuerAddresses())
-	if current := i.election.counter.Load(); ctx.Err() != nil || current != nil && current.address == address {
+	address, silentAddresses := i.findCounter(ctx, i.getRoutes().getIssuerAddresses())
+	current := i.election.counter.Load()
+	isSilent := current != nil && slices.Contains(silentAddresses, current.address)
+	if i.election.keepsSilentCounter(isSilent, i.events.getLength(), 2*i.getTickTimeout()) || ctx.Err() != nil || current != nil && current.address == address {
 		return
 	}
+	i.election.silentSince = time.Time{}
 	i.counter.SetCounting(address == "", i.getTime())
 	i.election.counter.Store(&counterChoice{address, i.getTime()})
 	if notify(i.events.added); address == "" {
@@ -87,34 +93,53 @@ func (i *Issuer) electCounter(ctx context.Context) {
 	}
 }
 
-// findCounter returns the empty address for this issuer. One that is not among addresses comes last.
-func (i *Issuer) findCounter(ctx context.Context, addresses []string) string {
+// keepsSilentCounter outlasts a saturated link for timeout, because a temporary counter's grants stay uncounted until their
+// renewal. The counter's host may have died instead, so it ends while the queue can still cover the change.
+func (e *election) keepsSilentCounter(isSilent bool, queuedEventCount int, timeout time.Duration) bool {
+	if !isSilent {
+		e.silentSince = time.Time{}
+	} else if e.silentSince.IsZero() {
+		e.silentSince = time.Now()
+	}
+	return isSilent && time.Since(e.silentSince) < timeout && queuedEventCount < maxQueuedEvents/2
+}
+
+// findCounter returns the empty address for this issuer. One that is not among addresses comes last. silentAddresses has those
+// before the result that have timed out or are overloaded.
+func (i *Issuer) findCounter(ctx context.Context, addresses []string) (_ string, silentAddresses []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ownIndex, own := min(i.config.ShardIndex, len(addresses)), &apiv1.GetIssuerStatusResponse{LedgerConnected: i.hasLedger()}
 	if addresses = slices.Concat(addresses[:ownIndex], []string{""}, addresses[min(ownIndex+1, len(addresses)):]); own.LedgerConnected {
 		addresses = addresses[:ownIndex+1]
 	}
-	answers := make([]chan *apiv1.GetIssuerStatusResponse, len(addresses))
+	type answer struct {
+		status *apiv1.GetIssuerStatusResponse
+		err    error
+	}
+	answers := make([]chan answer, len(addresses))
 	for index, address := range addresses {
-		answers[index] = make(chan *apiv1.GetIssuerStatusResponse, 1)
+		answers[index] = make(chan answer, 1)
 		go func() {
-			status := own
-			if address != "" { // A failed call leaves nil.
-				status, _ = issuerclient.Call(ctx, i.config.Peers, i.getPeer(address), apiv1connect.IssuerServiceClient.GetIssuerStatus, new(apiv1.GetIssuerStatusRequest))
+			result := answer{status: own}
+			if address != "" {
+				result.status, result.err = issuerclient.Call(ctx, i.config.Peers, i.getPeer(address), apiv1connect.IssuerServiceClient.GetIssuerStatus, new(apiv1.GetIssuerStatusRequest))
 			}
-			answers[index] <- status
+			answers[index] <- result
 		}()
 	}
 	firstIndex := ownIndex
-	for index, answer := range answers {
-		if status := <-answer; status.GetLedgerConnected() {
-			return addresses[index]
-		} else if status != nil {
+	for index, results := range answers {
+		switch result := <-results; {
+		case result.status.GetLedgerConnected():
+			return addresses[index], silentAddresses
+		case result.err == nil:
 			firstIndex = min(firstIndex, index)
+		case connect.CodeOf(result.err) == connect.CodeDeadlineExceeded || overload.FindRefusal(result.err) != nil:
+			silentAddresses = append(silentAddresses, addresses[index])
 		}
 	}
-	return addresses[firstIndex]
+	return addresses[firstIndex], silentAddresses
 }
 
 // callCounter calls serve if this issuer counts. Otherwise it adds 1 to hopCount, which is a field of request, and sends that to the counter.

@@ -15,7 +15,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
@@ -83,7 +82,7 @@ type Issuer struct {
 	claims      *claims.Store
 	secrets     *lru.Cache[identity.PublicKey, payloadkey.Secret]
 	payloadKeys *lru.Cache[payloadKeyRange, []payloadkey.Key]
-	tickets     *prometheus.CounterVec
+	metrics
 
 	events     eventQueue
 	election   election
@@ -128,10 +127,8 @@ func New(config Config) (*Issuer, error) {
 		}),
 		listings: newListingSchedule(), lastFrames: newLastFrameCache(),
 		events: eventQueue{added: make(chan struct{}, 1)}, election: election{due: make(chan struct{}, 1)},
-		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused.",
-		}, []string{"outcome"}),
 	}
+	issuer.metrics = issuer.registerMetrics()
 	issuer.planner = granting.NewPlanner(granting.Config{ServiceKey: config.ServiceKey, EpochLength: epochLength, Counter: issuer.counter, Random: runtimeSource{}})
 	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}, listNames: newNameLister(nil)})
 	issuer.getRoutes() // The view's cache may have the last route of a stream that its first update removes.

@@ -55,6 +55,7 @@ func (i *Issuer) NewServer(gate *overload.Gate) *Server {
 		joinHandshakes: gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedJoins, MaxWait: datagram.MaxWait}),
 		joinDatagrams:  gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedDatagrams, MaxWait: datagram.MaxWait}),
 	}
+	i.registerGateMetrics(gate)
 	s.Datagrams = datagram.Server{
 		Key: i.config.ServiceKey, SelectQueue: s.selectDatagramQueue, Answer: i.answerDatagram, MaxPendingCount: maxQueuedDatagrams + MaxConnections,
 		GetCredential: func() []byte { return i.config.View.GetSnapshot().GetOwnSponsor().GetServices().GetEndorsement() },
@@ -105,6 +106,7 @@ func (i *Issuer) answerDatagram(ctx context.Context, encoded []byte) ([]byte, er
 	if count := len(request.GetRequests()); count != 1 {
 		return nil, fmt.Errorf("requests has %d elements, expected 1", count)
 	}
+	i.datagrams.Inc()
 	response, err := i.IssueTickets(ctx, request)
 	if err != nil {
 		return nil, err
