@@ -150,7 +150,7 @@ func (st *stream) fetchRange(ctx context.Context, peer *apiv1.RelayEndpoint, gap
 	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	request := wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(gap.After), UntilSequence: uint64(gap.Until)})
-	err := st.server.peerDialer.exchangeFrames(ctx, peer, request, func(frame wire.Frame) error {
+	err := st.server.exchangeFrames(ctx, peer, request, func(frame wire.Frame) error {
 		switch frame.Type() {
 		case wire.TypeRepairData:
 			return st.fillBatch(frame, &gap)

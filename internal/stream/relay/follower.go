@@ -126,32 +126,17 @@ func (st *stream) dependsOnPeersLocked() bool {
 }
 
 func (st *stream) startFollowingLocked(peer *apiv1.RelayEndpoint) {
-	ctx, cancel := context.WithCancel(st.server.ctx)
-	if st.follower.cancelByPeer == nil {
-		st.follower.cancelByPeer = make(map[uint32]context.CancelFunc)
-	}
-	st.follower.cancelByPeer[peer.GetRelayId()] = cancel
-	followed := &followedPeer{stream: st, route: st.route.Load(), peer: peer, awaitsPublisher: st.dependsOnPeersLocked(), contiguousUntil: st.log.GetHead()}
+	followed := &followedPeer{peerFeed: peerFeed{stream: st, peer: peer}, awaitsPublisher: st.dependsOnPeersLocked(), contiguousUntil: st.log.GetHead()}
 	// The Pong is queued behind the peer's backlog, so it marks the moment from which the relay is current.
 	request := slices.Concat(
 		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead()), AwaitsPublisher: followed.awaitsPublisher}),
 		wire.EncodeControl(wire.TypePing, &apiv1.Ping{}))
-	st.server.workers.Go(func() {
-		defer cancel()
-		followed.silenceTimer = time.AfterFunc(st.server.config.getSilenceTimeout(), cancel)
-		defer followed.silenceTimer.Stop()
-		followed.recordEnd(st.server.peerDialer.exchangeFrames(ctx, peer, request, followed.handleFrame))
-	})
+	st.follower.cancelByPeer[peer.GetRelayId()] = followed.start(request, followed.handleFrame, followed.recordEndLocked)
 }
 
-// followedPeer is one connection to a peer, which is not trusted.
+// followedPeer stops its silenceTimer while isStalled.
 type followedPeer struct {
-	stream *stream
-	route  *route
-	peer   *apiv1.RelayEndpoint
-	// latest is the peer's last signed frame. Only a later one resets silenceTimer, which is stopped while isStalled.
-	latest       wire.Header
-	silenceTimer *time.Timer
+	peerFeed
 	// contiguousUntil ends the range that the peer has sent without an omission. The log may have discarded a part of it, as
 	// an earlier run's or a replaced key's, and then takes that part only to fill a gap.
 	contiguousUntil protocol.Sequence
@@ -175,7 +160,7 @@ func (p *followedPeer) handleStatus(status *apiv1.Status) error {
 		f.stalledPeers, f.attempts.isPublisherAbsent = append(f.stalledPeers, p.peer.GetRelayId()), true
 	} else {
 		p.hasResumedWithoutFrame = true
-		p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
+		p.resetSilenceTimer()
 		f.removeStalledPeer(p.peer.GetRelayId())
 	}
 	p.setCurrentLocked(p.hasSentBacklog && !p.isStalled)
@@ -208,21 +193,18 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 		p.setCurrentLocked(!p.isStalled)
 		return nil
 	}
-	header, err := p.route.verifier.VerifyFrame(frame)
+	header, err := p.verifyFrame(frame)
 	if err != nil {
 		return err
-	}
-	if !header.IsAfter(p.latest) {
-		return fmt.Errorf("peer sent first sequence %d out of order", header.FirstSequence)
 	}
 	if header.Previous <= p.contiguousUntil {
 		p.contiguousUntil = max(p.contiguousUntil, header.GetHead())
 	}
-	if p.latest = header; header.HasReplacedKey {
+	if header.HasReplacedKey {
 		return nil // An honest peer may retain it.
 	}
 	if p.hasResumedWithoutFrame = false; !p.isStalled {
-		p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
+		p.resetSilenceTimer()
 	}
 	return p.appendFrame(header, frame)
 }
@@ -255,11 +237,8 @@ func (p *followedPeer) confirmGapLocked() bool {
 	return head == 0 || len(attempts.gapWitnesses) >= min(followedPeerCount, len(p.stream.listPeers()))
 }
 
-func (p *followedPeer) recordEnd(cause error) {
+func (p *followedPeer) recordEndLocked(cause error) {
 	st := p.stream
-	st.server.config.Logger.Debug("stopped following", "stream", st.id, "peer", p.peer.GetRelayId(), "cause", cause)
-	st.mutex.Lock()
-	defer st.mutex.Unlock()
 	delete(st.follower.cancelByPeer, p.peer.GetRelayId())
 	st.follower.removeStalledPeer(p.peer.GetRelayId())
 	if closed, isClosed := errors.AsType[*relayclient.CloseError](cause); isClosed && closed.Code == errNoPublisher.code {

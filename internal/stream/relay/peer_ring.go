@@ -73,43 +73,26 @@ func (st *stream) checkPeerRingLocked(now time.Time) {
 }
 
 func (st *stream) startRingFetchLocked(peer *apiv1.RelayEndpoint, state *ringPeer) {
-	ctx, cancel := context.WithCancel(st.server.ctx)
-	state.cancel = cancel
 	request := wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead())})
-	fetch := &ringFetch{stream: st, route: st.route.Load(), peerID: peer.GetRelayId(), state: state}
-	st.server.workers.Go(func() {
-		defer cancel()
-		fetch.silenceTimer = time.AfterFunc(st.server.config.getSilenceTimeout(), cancel)
-		defer fetch.silenceTimer.Stop()
-		fetch.recordEnd(st.server.peerDialer.exchangeFrames(ctx, peer, request, fetch.handleFrame))
-	})
+	fetch := &ringFetch{peerFeed{stream: st, peer: peer}, state}
+	state.cancel = fetch.start(request, fetch.handleFrame, fetch.recordEndLocked)
 }
 
-// ringFetch is one connection to a peer of the ring, which is not trusted.
 type ringFetch struct {
-	stream *stream
-	route  *route
-	peerID uint32
-	state  *ringPeer
-	// latest is the peer's last signed frame.
-	latest       wire.Header
-	silenceTimer *time.Timer
+	peerFeed
+	state *ringPeer
 }
 
 func (f *ringFetch) handleFrame(frame wire.Frame) error {
 	if frame.Type() == wire.TypeGap {
 		return nil
 	}
-	header, err := f.route.verifier.VerifyFrame(frame)
+	header, err := f.verifyFrame(frame)
 	if err != nil {
 		return err
-	} else if !header.IsAfter(f.latest) {
-		return newUnexpectedFrameError(frame)
 	}
+	f.resetSilenceTimer()
 	st, now := f.stream, f.stream.server.config.Now()
-	f.latest = header
-	f.silenceTimer.Reset(st.server.config.getSilenceTimeout())
-
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	f.state.retryDelay = 0
@@ -118,17 +101,14 @@ func (f *ringFetch) handleFrame(frame wire.Frame) error {
 		return nil
 	}
 	if outcome := st.appendFrameLocked(header, frame, nil, now); st.isPublisherLateLocked(now) {
-		st.lateLink.recordFrame(f.route, header, outcome, f.peerID, now)
+		st.lateLink.recordFrame(f.route, header, outcome, f.peer.GetRelayId(), now)
 	}
 	return nil
 }
 
-func (f *ringFetch) recordEnd(cause error) {
+func (f *ringFetch) recordEndLocked(error) {
 	st, state := f.stream, f.state
-	st.server.config.Logger.Debug("stopped fetching from a peer of the ring", "stream", st.id, "peer", f.peerID, "cause", cause)
-	st.mutex.Lock()
-	defer st.mutex.Unlock()
-	if state.cancel = nil; st.follower.cancelByPeer[f.peerID] == nil {
+	if state.cancel = nil; st.follower.cancelByPeer[f.peer.GetRelayId()] == nil {
 		state.retryDelay = min(max(2*state.retryDelay, minFollowDelay), st.server.config.getSilenceTimeout())
 		state.retryAt = st.server.config.Now().Add(state.retryDelay)
 	}

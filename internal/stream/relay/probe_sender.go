@@ -44,7 +44,7 @@ func (s *Server) SendProbe(ctx context.Context, stream protocol.StreamID, peer p
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+probeTimeout)
 	defer cancel()
 	receipt := new(apiv1.Receipt)
-	err = s.peerDialer.exchangeFrames(ctx, streamRoute.GetRelays()[position], wire.EncodeControl(wire.TypeProbe, probe), func(frame wire.Frame) error {
+	err = s.exchangeFrames(ctx, streamRoute.GetRelays()[position], wire.EncodeControl(wire.TypeProbe, probe), func(frame wire.Frame) error {
 		if frame.Type() != wire.TypeReceipt || frame.DecodeControl(receipt) != nil {
 			return fmt.Errorf("%w: frame of type %d", ErrInvalidReceipt, frame.Type())
 		}

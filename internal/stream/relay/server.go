@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +18,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/idle"
+	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
@@ -34,7 +36,7 @@ type Server struct {
 	revocations revocationTable
 	config      Config
 	nodeKey     identity.PublicKey
-	peerDialer  peerDialer
+	certificate tls.Certificate
 	shards      []*shard
 	collector   prometheus.Collector
 	lossReports chan LossReport
@@ -95,7 +97,7 @@ func Start(config Config) (*Server, error) {
 }
 
 func (s *Server) startWorkers() (err error) {
-	if s.peerDialer, err = newPeerDialer(s.config); err != nil {
+	if s.certificate, err = transport.NewCertificate(s.config.Key); err != nil {
 		return err
 	}
 	for index := range min(runtime.GOMAXPROCS(0), maxShardCount) {

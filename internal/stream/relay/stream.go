@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -73,7 +74,7 @@ func newStream(server *Server, assigned *route) *stream {
 		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
 		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[fetchID]*fetch), ringPeers: make(map[uint32]*ringPeer),
 	}
-	st.follower.peerIndex = rand.IntN(math.MaxInt32)
+	st.follower = followerState{peerIndex: rand.IntN(math.MaxInt32), cancelByPeer: make(map[uint32]context.CancelFunc)}
 	st.route.Store(assigned)
 	return st
 }
