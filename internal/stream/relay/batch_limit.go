@@ -6,12 +6,14 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // maxLimitedHolders is the number of handshakes that it takes to make a relay forget what it sent for a limited ticket.
-const maxLimitedHolders = 32 << 10
+// It is several times the keys that colluding auditors can hold.
+const maxLimitedHolders = 4 * rules.AuditConnectionCount
 
 type limitedHolder struct {
 	key  identity.PublicKey
