@@ -19,7 +19,7 @@ type trialsCommand struct {
 	Runs         uint16         `help:"Runs of each experiment, in place of its own number."`
 	CompleteRuns uint16         `help:"Runs of each experiment that continue after the last ejection, to measure audit traffic and pay." default:"3"`
 	Workers      uint16         `help:"Simultaneous runs, each of which needs up to 2 GiB at full scale. The default is one for each core."`
-	Divisor      uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
+	Divisor      uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments, or of the scenario, by this number." default:"1"`
 	Markdown     bool           `help:"After the figures, print the main ones as Markdown tables."`
 	Details      bool           `help:"Print each run's audit traffic and the history of its slowest droppers."`
 }

@@ -222,7 +222,6 @@ func TestOpenBugs(t *testing.T) {
 			config.Scenario.Droppers[0].PeriodS = 900
 		}, checkEjections, "not ejected within three epochs"},
 		{"colluders-fake-shared-outage", func(config *world.Config) {
-			config.Seed = 2 // It shows with six of eight seeds.
 			addUnreachableRelay(config)
 			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
 		}, checkEjections, "not ejected within three epochs"},
@@ -242,7 +241,14 @@ func TestOpenBugs(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			expectedfailure.Require(t, test.name, test.checkPromise(runSmallNetwork(t, test.adjust)), test.expectedPattern)
+			var violation error
+			for seed := uint64(1); seed <= 8 && violation == nil; seed++ {
+				violation = test.checkPromise(runSmallNetwork(t, func(config *world.Config) {
+					config.Seed = seed
+					test.adjust(config)
+				}))
+			}
+			expectedfailure.Require(t, test.name, violation, test.expectedPattern)
 		})
 	}
 }
