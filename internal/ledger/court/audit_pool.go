@@ -139,7 +139,9 @@ func (c *Court) GetAuditAllowance(sponsorID protocol.SponsorID) *apiv1.AuditAllo
 	if index, exists := current.findSponsor(sponsorID); exists {
 		balance -= pool.Sponsors[index].Deficit
 	}
-	unreserved := current.getBalance() - int64(current.convertToMessages(current.getFollowUpReserve()))
+	// Half of the window's balance slows a sentinel while the bucket is still full. It would otherwise spend three epochs' share in two.
+	account, reserve := current.getAccount(), int64(current.convertToMessages(current.getFollowUpReserve()))
+	unreserved := min(current.getBalance()-reserve, (account.GetWindowBalance(pool.Capacity)-reserve)/2)
 	return &apiv1.AuditAllowance{Capacity: capacity, Balance: min(balance, current.getSponsorPart(sponsorID, unreserved))}
 }
 

@@ -44,7 +44,7 @@ func (c *Court) ActivateRules4(isUpgrade bool) {
 	}
 }
 
-// reviseCase lets only a record that ejects end a running jury. Any other waits for it.
+// reviseCase lets a conclusive record end a running panel. One of declared loss is a confirmation, so the accused gains nothing by causing it.
 func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 	if c.getService(openCase.AccusedId) != ServiceActive && len(openCase.Flags) > 0 {
 		openCase.IsInterrupted = true
@@ -52,12 +52,7 @@ func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 	c.applyPathFaults(openCase)
 	c.reviseTotalLoss(openCase)
 	panel := GetCurrentPanel(openCase)
-	record := selectRecord(openCase).GetRecord()
-	if record == nil || !hasLivePanel(openCase) {
-		return
-	}
-	isEjecting := record.Charge == apiv1.Charge_CHARGE_DROPPING || c.repeatsConfirmation(openCase, record.Samples.Downtime)
-	if (isEjecting || !isJury(panel)) && c.supersedesPanel(record, panel) {
+	if record := selectRecord(openCase); record != nil && hasLivePanel(openCase) && c.supersedesPanel(record.Record, panel) {
 		c.enqueueCase(openCase, panel.Kind)
 	}
 }
@@ -91,7 +86,7 @@ func (c *rules4) noteQueued(waiting *apiv1.Case) {
 	case hint != nil && tally.countDowntime() > tally.Guilty:
 		waiting.SamplingHint = hint
 	case !isJury(panel): // An earlier screening may have seen only a restart.
-		if waiting.SamplingHint = nil; tally.Guilty >= tally.countDowntime() {
+		if waiting.SamplingHint = nil; tally.Guilty > tally.countDowntime() {
 			waiting.Charge = apiv1.Charge_CHARGE_DROPPING
 		}
 	}

@@ -108,7 +108,7 @@ func (c *rules4) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 	var caseCount uint64
 	for _, active := range c.activeCases {
-		if active.SamplingHint != nil {
+		if active.SamplingHint != nil && !active.SamplingHint.IsMostlyDown {
 			caseCount++
 		}
 	}
@@ -124,10 +124,16 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 	case hint != nil && (hint.IsAged || !hint.IsTotal): // Ageing or a whole window adds to each sample.
 		count = count * 8 / 5
 	}
+	if waiting.FollowUpAtMs != 0 && !c.precedesWindow(waiting) { // A jury that outlasts the window wastes the earlier ones.
+		for _, panel := range waiting.Panels {
+			count = max(count, uint64(panel.SeatMessageBudget))
+		}
+	}
 	count = min(count, c.getCapacity()*maxJuryPercent/100/seatCount)
-	// An outage that is alleged to be total may be one period of several, unless it is a silence or only a jury before the
-	// follow-up window dates it. A small budget confirms no other loss.
-	if hint.GetIsMostlyDown() && (hint.IsSilent || c.precedesWindow(waiting)) || count < rules.CountingSeatMessages/2 {
+	// The least jury dates a total loss. Only an outage that may recur needs a larger one: in the follow-up window, or where no
+	// sentinel would accuse the relay again. A small budget confirms no other loss.
+	isWatched := waiting.FollowUpAtMs == 0 && len(waiting.SentinelEvidence) > 0
+	if hint.GetIsMostlyDown() && (hint.IsSilent || isWatched || c.precedesWindow(waiting)) || count < rules.CountingSeatMessages/2 {
 		return rules.LeastCountingSeatMessages // A sample that gets nothing costs no more on a fast stream.
 	}
 	return count
@@ -216,6 +222,10 @@ func (c *rules4) admitCases() {
 				reserve = min(wholeBucket, reserve+sentinelReserve)
 			}
 		}
+		if request.class == classReview && c.isMostlyWatched() {
+			c.admitPacedRequest(request, reserve)
+			continue
+		}
 		if request.class == classConfirmed {
 			request.pendingCaseCount = screeningCount
 		}
@@ -239,16 +249,25 @@ func (c *rules4) admitFlaggedCases(followUpReserve uint64) {
 			c.InterruptCase(protocol.RelayID(request.waiting.AccusedId)) // It has lost its last stream.
 			continue
 		}
-		isUnbacked, reserve := request.class == classUnbacked, max(followUpReserve, c.getReserve(request.class))
-		isAffordable := c.convertToMessages(c.getAvailable(reserve)) >= leastSeatMessages*uint64(c.getSeatCount(request.kind))
-		if !isAffordable || isUnbacked && uint64(c.sealedRound) < c.budget.NextUnbackedRound || !c.admitRequest(request, reserve) {
+		admitRequest, reserve := c.admitRequest, max(followUpReserve, c.getReserve(request.class))
+		if request.class == classUnbacked {
+			admitRequest = c.admitPacedRequest
+		}
+		if isAffordable := c.convertToMessages(c.getAvailable(reserve)) >= leastSeatMessages*uint64(c.getSeatCount(request.kind)); !isAffordable || !admitRequest(request, reserve) {
 			return
 		}
-		if isUnbacked {
-			roundCount := GetCurrentPanel(request.waiting).ReservedBillionths * unbackedRefillDivisor / c.getRefillPerRound()
-			c.budget.NextUnbackedRound = uint64(c.sealedRound) + min(roundCount, c.countRounds(c.epochLength))
-		}
 	}
+}
+
+// admitPacedRequest holds the panels that false flags can cause without limit to a small part of the refill: those of light
+// flags, and the reviews of interrupted cases where a sentinel would accuse a real dropper.
+func (c *rules4) admitPacedRequest(request panelRequest, reserve uint64) bool {
+	if uint64(c.sealedRound) < c.budget.NextUnbackedRound || !c.admitRequest(request, reserve) {
+		return false
+	}
+	roundCount := GetCurrentPanel(request.waiting).ReservedBillionths * unbackedRefillDivisor / c.getRefillPerRound()
+	c.budget.NextUnbackedRound = uint64(c.sealedRound) + min(roundCount, c.countRounds(c.epochLength))
+	return true
 }
 
 func (c *rules4) admitRequest(request panelRequest, reserve uint64) bool {

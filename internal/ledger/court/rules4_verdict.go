@@ -137,7 +137,10 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 	c.addEffect(proof)
 
 	confirmed := c.selectConfirmation(openCase, panel)
-	if confirmed == nil {
+	if confirmed == nil && panel.Kind == followUpJury && !openCase.SharedOutage { // The earlier confirmations stand.
+		c.endFollowUp(openCase, panel)
+		return
+	} else if confirmed == nil {
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
 		return
 	}

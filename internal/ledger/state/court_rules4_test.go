@@ -13,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 // accuseOfDowntime files what a sentinel does after it has seen path faults for a minute.
@@ -245,4 +246,45 @@ func (n *courtNetwork) accuseOfTotalLoss() {
 		AccusedId: uint32(n.accusedID), Charge: apiv1.Charge_CHARGE_UNAVAILABLE, HasPathFaults: true,
 		Samples: &apiv1.SampleSummary{SampleCount: 9, UnavailableCount: 9, Hint: &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true}},
 	})
+}
+
+func TestRecordOfDeclaredLossReplacesARunningJury(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(10 * time.Second)
+	n.submitRecord(n.accusedID, &apiv1.DowntimePeriod{StartedAtMs: int64(n.GetTime().Add(-time.Minute)), EndedAtMs: int64(n.GetTime()), DownMs: 1000})
+	n.AdvanceRound()
+	require.Equal(t, apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD, court.GetCurrentPanel(n.getOpenCase()).Task)
+}
+
+func TestScreeningThatFindsMostlySkipsChangesTheCharge(t *testing.T) {
+	for downtimeCount, expected := range []apiv1.Charge{apiv1.Charge_CHARGE_DROPPING, apiv1.Charge_CHARGE_DROPPING, apiv1.Charge_CHARGE_UNAVAILABLE} {
+		n := launchCourtNetwork(t)
+		require.Empty(t, n.submitFlag(n.flaggerID, n.accusedID, apiv1.Charge_CHARGE_UNAVAILABLE).RejectionReason)
+		n.AdvanceRound()
+		n.castFinding(uint32(downtimeCount), apiv1.Finding_FINDING_UNAVAILABLE)
+		n.castFinding(uint32(3-downtimeCount), findingGuilty)
+		require.Equal(t, expected, n.getOpenCase().Charge, "%d seats found downtime", downtimeCount)
+	}
+}
+
+func TestFirstJuryOnASentinelsTotalLossIsTheLeast(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.accuseOfTotalLoss()
+	n.AdvanceRound()
+	require.EqualValues(t, rules.LeastCountingSeatMessages, court.GetCurrentPanel(n.getOpenCase()).SeatMessageBudget)
+}
+
+func TestFollowUpThatFindsASharedOutageIsDrawnAgain(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 10})
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(epochLength)
+	n.unreachableControlCount = 6
+	n.startFault(n.accusedID, relayFault{downPercent: 100, isUnreachable: true})
+	n.runAudits(epochLength / 2)
+	n.requireStatus(relayActive)
+	n.unreachableControlCount = 0
+	n.runAudits(epochLength / 2)
+	require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_EJECTED}, n.listVerdicts())
 }
