@@ -9,6 +9,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
+// outageTimeouts is the time that the ejection of an unreachable relay needs for timeouts, however short an epoch is.
+const outageTimeouts = 20 * time.Second
+
 // takeAccusation returns a proof that is due on the ledger. After one of skips, sampling waits for the jury. After any
 // other the evidence starts again, so that the next accusation proves further loss.
 func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) {
@@ -17,7 +20,11 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	interval := scaleDuration(epochLength, accusationEpochs)
 	// The least jury that an alleged total loss obtains cannot confirm a partial one.
 	isMostlyDown := isProved && found.class == classPath && found.sampler.describeFailures(found.downtime).GetIsMostlyDown()
-	if found.class == classPath {
+	if isProved && found.class == classPath {
+		if audited.pathFaultsAt = now; isMostlyDown && w.sponsor != 0 && audited.mayEndSoon(found, epochLength) {
+			audited.wasMostlyDown = true
+			return proof{}, false
+		}
 		if interval = epochLength; audited.wasMostlyDown && !isMostlyDown {
 			interval = 0
 		}
@@ -38,6 +45,12 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	audited.accusedAt[found.class], audited.wasMostlyDown = now, isMostlyDown
 	w.budget.spendMessages(exchangeMessages)
 	return found, true
+}
+
+// mayEndSoon reports whether a total loss is so far a brief outage of the whole relay. Those come by the hundreds, when a site or a host
+// fails, and a jury would only acquit. Their pay is withheld without one.
+func (s *suspect) mayEndSoon(found proof, epochLength time.Duration) bool {
+	return !s.isTotallySilent() && found.sampler.index == freshSampler && found.downtime.getSpan() < epochLength/4-outageTimeouts
 }
 
 // scheduleNextRecord returns the start of the next proof of declared loss. A proof inside the follow-up window ejects. While
@@ -76,6 +89,7 @@ func (w *watcher) findAccusation(now time.Time, audited *suspect) (proof, bool) 
 // findPathFaults compares the ejected with the allowed loss by a likelihood ratio, with each sample as one observation. That
 // bounds no error, and needs a fifth of a proof's samples. An accusation of path faults is no evidence: it only obtains a panel.
 func (s *suspect) findPathFaults(now time.Time, minScore float64, epochLength time.Duration) (proof, bool) {
+	var found proof
 	for index := range s.samplers {
 		current := &s.samplers[index]
 		if current.evidence == nil {
@@ -83,8 +97,13 @@ func (s *suspect) findPathFaults(now time.Time, minScore float64, epochLength ti
 		}
 		estimate := current.estimateEpisode(now, classPath, epochLength)
 		score := failureScore*float64(estimate.failedCount) - deliveryScore*float64(estimate.servedCount)
-		if score >= minScore || estimate.failedCount > 0 && s.population != nil && s.isTotallySilent() { // That obtains only the least jury.
-			return proof{class: classPath, sampler: current, downtime: estimate}, true
+		isProved := score >= minScore || estimate.failedCount > 0 && s.population != nil && s.isTotallySilent() // That obtains only the least jury.
+		// Fresh samples that fail too select the jury's samples, because aged ones would delay each jury by their age.
+		if found.sampler == nil && (isProved || index == freshSampler && score > failureScore) {
+			found = proof{class: classPath, sampler: current, downtime: estimate}
+		}
+		if isProved {
+			return found, true
 		}
 	}
 	return proof{}, false

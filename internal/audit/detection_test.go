@@ -40,6 +40,14 @@ func TestSentinelFindsADropperThatNobodyReports(t *testing.T) {
 	}
 }
 
+func TestSentinelAccusesATotalOutageOnlyOnceItLasts(t *testing.T) {
+	for seed := range 10 {
+		model := newAuditModel(newPositions(1, modelRelay{refusalRate: 1}), seed)
+		require.Nil(t, model.runUntilRecord(testEpochLength/5, listTimes(0, time.Minute, time.Second)...), "seed %d", seed)
+		require.True(t, model.runUntil(testEpochLength/2, isRecord).GetSubmitSentinelRecord().GetSamples().GetHint().GetIsMostlyDown(), "seed %d", seed)
+	}
+}
+
 func TestOneReportConvictsADropperOfAFastStream(t *testing.T) {
 	for seed := range 5 {
 		model := newAuditModel([]modelPosition{{stream: fastStream, relay: modelRelay{skipRate: 0.2}, subscriberCount: 2}}, seed)

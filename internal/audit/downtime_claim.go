@@ -11,7 +11,7 @@ import (
 // rate of a subscriber's receipts: the two longest outages count once, and other loss rules.WithholdingMultiplier times.
 func (s *suspect) prepareClaim(end time.Time, epochLength time.Duration) *apiv1.WithholdingClaim {
 	start := end.Add(-epochLength)
-	if oldest := start.Add(-epochLength); s.accusedAt[classPath].Before(oldest) && s.accusedAt[classDeclared].Before(oldest) {
+	if oldest := start.Add(-epochLength); s.pathFaultsAt.Before(oldest) && s.accusedAt[classDeclared].Before(oldest) {
 		return nil
 	}
 	var worst downtime

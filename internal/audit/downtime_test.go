@@ -82,7 +82,7 @@ func TestSingleLateBatchCountsOnlyIfAControlHadItInTime(t *testing.T) {
 func TestClaimTakesAnOutageOnceAndOtherLossFiveTimes(t *testing.T) {
 	prepareClaim := func(hasFailed func(second int) bool) *apiv1.WithholdingClaim {
 		audited := (&engine{config: newTestConfig()}).addSuspect(scriptStart, scriptedTarget, &sentinelPolicy, new(budget))
-		audited.accusedAt[classPath] = scriptStart
+		audited.pathFaultsAt = scriptStart
 		for second := range 600 {
 			now := scriptStart.Add(time.Duration(second) * time.Second)
 			sample := &Sample{sampler: &audited.samplers[freshSampler], exposure: 0.02, openedAt: now, endedAt: now, servedAt: now, delivered: newCost(1)}

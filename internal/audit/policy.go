@@ -34,7 +34,7 @@ var windowClasses = [...]windowClass{
 	freshSampler: {meanMessages: 4, maxEpochs: 0.12, weights: [measureCount]float64{0.45, 0.2, 0.1}},
 	agedSampler:  {ageEpochs: 0.25, meanMessages: 8, maxEpochs: 0.12, weights: [measureCount]float64{0.07, 0.1}},
 	longSampler:  {ageEpochs: 0.25, meanMessages: 512, maxEpochs: 0.12, weights: [measureCount]float64{0.02, 0.01}},
-	rapidSampler: {meanMessages: 6, maxEpochs: 0.04, weights: [measureCount]float64{0.04, 0.01}},
+	rapidSampler: {meanMessages: 4, maxEpochs: 0.04, weights: [measureCount]float64{0.04, 0.01}},
 }
 
 // penalties are the values of k in the e-process: the log evidence that one epoch's allowance explains. The smallest

@@ -17,6 +17,8 @@ const (
 	// maxBurstFactor ends a window at this multiple of its class's mean, in batches. It bounds a sample's cost at any rate.
 	// A long window gets no such multiple: dozens open before one has ended, and the budget reserves only their mean cost.
 	maxBurstFactor = 8
+	// maxRapidBurstFactor lets a proof see the loss in a burst, whose deliveries raise the allowance in full.
+	maxRapidBurstFactor = 40
 	// ageSpread is the most by which a sample is older than its class, so that no exact age reveals it.
 	ageSpread = 0.2
 	// typicalRoundTrip and maxBatchesPerS only estimate costs. A publisher sends at most about one batch a millisecond.
@@ -46,6 +48,8 @@ type window struct {
 	isBrief, isPaired bool
 	// A whole window is brief, and loses all of its messages or none. It isExtended if that made it longer.
 	isWhole, isExtended bool
+	// A window that endsOnTime waits for no further frame, which could show a loss after its last one.
+	endsOnTime bool
 	// expectsFailure marks a juror's sample of a relay that allegedly serves nobody.
 	expectsFailure bool
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
@@ -156,11 +160,15 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 	}
 	meanMessages := messagesPerEpoch * duration.Seconds() / epochLength.Seconds()
 	expectedBatches := min(meanMessages, maxBatchesPerS*duration.Seconds())
+	burstFactor := float64(maxBurstFactor)
+	if s.index == rapidSampler {
+		burstFactor = maxRapidBurstFactor
+	}
 	return s.adaptWindow(window{
 		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: meanMessages,
-		maxBatches:     max(maxBurstFactor*min(class.meanMessages, windowClasses[agedSampler].meanMessages), expectedBatches),
+		maxBatches:     max(burstFactor*min(class.meanMessages, windowClasses[agedSampler].meanMessages), expectedBatches),
 		ageingMessages: max(class.meanMessages, expectedBatches/maxBurstFactor),
-		isRapid:        s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
+		isRapid:        s.index == rapidSampler, endsOnTime: s.suspect.policy == &confirmationPolicy, reportedExposure: s.getReportedExposure(stream, duration),
 	}, epochLength)
 }
 

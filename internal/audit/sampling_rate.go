@@ -14,6 +14,12 @@ const (
 	// and a third more is proof, which takes about rapidEpochs. A proof keeps its rate for up to twice that.
 	maxRapidMessages = 45_000.0
 	rapidEpochs      = 0.25
+	// Rapid samples replace the others from minRapidRate on. Two kinds at once would each have only a part of the evidence.
+	minRapidRate = 1.5 * convictionRate
+	// confirmedScore is a steady score that reports alone cannot reach.
+	confirmedScore = 1.5 * rapidScore
+	// waveShare of the relays are suspected at once only in a wave. Honest ones with a poor link or a restart are fewer.
+	waveShare = 0.03
 
 	// budgetedSampleMessages is the cost of a sample up to which the rates and budgets need no scaling.
 	budgetedSampleMessages = firstStageMessages / 2
@@ -62,7 +68,7 @@ func (s *suspect) getSentinelRate(now time.Time, index int, epochLength time.Dur
 		return totalLossSampleCount * current.meanCost.messages
 	case s.countFailed() < 2 || !s.showsOnlyDowntime():
 		return s.getScoreRate(now, index, epochLength)
-	case now.Before(s.provedUntil), now.Sub(s.accusedAt[classPath]) < rules.WindowEpochs*epochLength && s.showsOnlyPathFaults():
+	case now.Before(s.provedUntil), now.Sub(s.pathFaultsAt) < rules.WindowEpochs*epochLength && s.showsOnlyPathFaults():
 		if sampleCount = estimatingSampleCount * (1 + 4*s.budget.getFill()); s.wasMostlyDown {
 			sampleCount = totalLossSampleCount
 		}
@@ -87,9 +93,9 @@ func (s *suspect) getCostFactor() float64 {
 func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
 	fill, freshScore := s.budget.getFill(), s.getScore(now, freshSampler, epochLength)
 	switch rapidRate := s.getRapidRate(now, epochLength); {
-	case index == rapidSampler:
+	case index == rapidSampler && rapidRate > minRapidRate:
 		return rapidRate
-	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
+	case index == rapidSampler, rapidRate > minRapidRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
 		return 0 // Cheaper samples show a loss that explains the reports.
 	}
 	savings := fill * s.budget.capacity
@@ -112,20 +118,21 @@ func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) 
 	return max(steady, s.scores[index].confined, lossScore)
 }
 
-// getRapidRate divides, among the relays that have recently earned rapid samples, what the budget could spare when this one
+// getRapidRate divides, among the relays whose samples have recently earned rapid ones, what the budget could spare when this one
 // did. The allowance is charged at a proof's highest exposure, so a rate that fell with the budget would waste the first samples.
 func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
-	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity, s.budget.getFill()
-	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore))
+	rapid, score, population := &s.samplers[rapidSampler], s.scores[freshSampler].steady, s.population
 	if isPlanned := now.Sub(s.rapidSince) < scaleDuration(epochLength, 2*rapidEpochs); !isPlanned {
-		// The rest pays for a slow conviction of every recent suspect, and for one that takes the whole window of P3.
-		reserve := max(lowFill*capacity, rules.WindowEpochs*convictionRate, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2)
-		if s.spareMessages = max(0, fill*capacity-reserve); level == 1 {
+		// The rest pays for a conviction that takes the whole window of P3.
+		if s.spareMessages = max(0, s.budget.getBalance()-max(lowFill*s.budget.capacity, rules.WindowEpochs*convictionRate)); score >= confirmedScore {
 			s.rapidSince = now
-			s.population.rapidProofs.addEvents(now, 1, rapidEpochs, epochLength)
+			population.rapidProofs.addEvents(now, 1, rapidEpochs, epochLength)
 		}
 	}
-	proofCount := max(1, rapidEpochs*s.population.rapidProofs.getRate(now, rapidEpochs, epochLength))
+	// In a wave of droppers, speed would take the messages that the juries of those with downtime need an epoch later.
+	suspectCount := rapidEpochs * population.suspects.getRate(now, rapidEpochs, epochLength)
+	waveCount := suspectCount * min(1, suspectCount/max(1, waveShare*float64(population.relayCount)))
+	proofCount := max(1, rapidEpochs*population.rapidProofs.getRate(now, rapidEpochs, epochLength), waveCount)
 	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, s.spareMessages/proofCount/rapidEpochs)
-	return max(0, rate*level-convictionRate)
+	return rate * math.Exp(min(0, score-rapidScore))
 }

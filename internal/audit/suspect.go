@@ -49,6 +49,8 @@ type suspect struct {
 	pausedUntil time.Time
 	provedUntil time.Time
 	accusedAt   [classCount]time.Time
+	// pathFaultsAt is when the samples last showed path faults that suffice for an accusation.
+	pathFaultsAt time.Time
 	// checksOutage is true for a peer's check of an outage report.
 	checksOutage bool
 	// wasMostlyDown is the hint of the last accusation.

@@ -57,7 +57,9 @@ type suspicion struct {
 	// losses estimate the allowances lost per epoch. Only time lowers them, so they hold the sampling rate between the
 	// periods of an intermittent loss.
 	losses [rapidSampler]decayingRate
-	// spareMessages is what the budget could spare at rapidSince, when the relay last earned the full rate of rapid samples.
+	// countedAt is when population.suspects last counted the relay.
+	countedAt time.Time
+	// spareMessages is what the budget could spare at rapidSince, when samples last confirmed the relay's steady loss.
 	spareMessages float64
 	rapidSince    time.Time
 	// hasPartialLoss is true if the last sample with a skip also got a batch.
@@ -70,7 +72,7 @@ type lossScores struct{ steady, confined float64 }
 
 // population describes all of a sentinel's relays.
 type population struct {
-	// reports counts those about the average relay, and suspects the outages that reports show.
+	// reports counts those about the average relay, and suspects the relays whose reports have reached a score's limit.
 	reports, suspects decayingRate
 	// outageReports counts those of reports that allege an outage.
 	outageReports decayingRate
@@ -120,9 +122,13 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 		}
 		s.samplers[agedSampler].setHint(hint, epochLength)
 	}
-	if isOutage && level == maxSearchScore {
-		s.population.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
-		if s.losses[freshSampler].perEpoch > convictionLoss { // The reports have outlasted a restart.
+	isDown := isOutage && level == maxSearchScore
+	if (isDown || s.reportScores.steady == rapidScore) && now.Sub(s.countedAt) > epochLength {
+		s.countedAt = now
+		s.population.suspects.addEvents(now, 1, rapidEpochs, epochLength)
+	}
+	if isDown {
+		if s.addLoss(now, freshSampler, 1, epochLength); s.losses[freshSampler].perEpoch > convictionLoss { // The reports have outlasted a restart.
 			s.addLoss(now, agedSampler, 1, epochLength)
 		}
 	}
@@ -142,12 +148,11 @@ func (s *suspect) countReport(streamID uint32, epochLength time.Duration) {
 	s.reportConcentration = pairCount / (count * count)
 }
 
-// addLoss adds at most an allowance, and at most the ejected loss since its last call. It returns what it added.
-func (s *suspicion) addLoss(now time.Time, index int, allowanceCount float64, epochLength time.Duration) float64 {
+// addLoss adds at most an allowance, and at most the ejected loss since its last call.
+func (s *suspicion) addLoss(now time.Time, index int, allowanceCount float64, epochLength time.Duration) {
 	epochs := max(0, now.Sub(s.losses[index].updatedAt).Seconds()/epochLength.Seconds())
 	allowanceCount = min(allowanceCount, 1, rules.EjectedLoss/rules.AllowedLoss*epochs)
 	s.losses[index].addEvents(now, allowanceCount, 1, epochLength)
-	return allowanceCount
 }
 
 // addSampleScore applies the part of a sample's result that it has not applied before.
@@ -179,6 +184,7 @@ func (s *suspect) addSampleScore(sample *Sample) {
 	if sample.skipCount > 0 {
 		s.hasPartialLoss = sample.delivered.frames > 0
 	}
-	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction.
-	scores.steady = min(2*rapidScore, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
+	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction. Each open sample
+	// has passed on its skips, and holds back about ten clean frames until it ends.
+	scores.steady = min(2*rapidScore+float64(s.runningCount), max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
 }

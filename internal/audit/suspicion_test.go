@@ -141,11 +141,28 @@ func TestOnlyAGradualFallOfMessageRatesLowersTheAllowance(t *testing.T) {
 func TestProofKeepsItsRapidRateWhileTheBudgetFalls(t *testing.T) {
 	sentinel := newReportedSentinel()
 	audited := sentinel.sendReports(1, 20, time.Second/4, false)
+	for range 3 { // Reports alone fix no rate.
+		sentinel.addFreshSample(audited, true)
+	}
 	rate := audited.getRapidRate(sentinel.now, testEpochLength)
 	require.Positive(t, rate)
 	sentinel.budget.spendMessages(sentinel.budget.getBalance() * 0.9)
 	require.GreaterOrEqual(t, audited.getRapidRate(sentinel.now.Add(time.Minute), testEpochLength), rate)
 	require.Zero(t, sentinel.sendReports(2, 20, time.Second/4, false).getRapidRate(sentinel.now, testEpochLength), "a later proof gets only what is left")
+}
+
+func TestCleanEndsOfOpenSamplesDoNotStopAProof(t *testing.T) {
+	const openCount = 300
+	sentinel := newReportedSentinel()
+	audited := sentinel.sendReports(1, 20, time.Second/4, false)
+	audited.runningCount = openCount
+	for range openCount { // A burst, of which each sample has skipped a batch.
+		sentinel.addFreshSample(audited, true)
+	}
+	for ; audited.runningCount > 0; audited.runningCount-- {
+		sentinel.addFreshSample(audited, false)
+	}
+	require.Greater(t, sentinel.getRate(audited, rapidSampler), convictionRate)
 }
 
 func TestOutageReportOfAMajorSubscriberStartsASearch(t *testing.T) {
