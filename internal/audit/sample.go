@@ -316,7 +316,9 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	if !s.windowStart.IsZero() && !s.isWindowOver {
 		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
 	}
-	s.isAnchored = s.isAnchored && !(s.isWindowOver && s.window.endsOnTime)
+	if s.isWindowOver && s.window.endsOnTime {
+		s.isAnchored = false
+	}
 	isComplete, awaitsFrame := false, s.advancePairing(now)
 	if s.outage.fault != subscribercore.FaultNone {
 		isComplete = s.advanceOutage(now)

@@ -27,5 +27,8 @@ epochs, ejects by itself. So a rule that counts only stake that jurors cannot re
 failed is unexplained. The general conflict is between two thresholds that the project chose: a shared outage from 20% of the stake would
 leave room for 15% of colluders and under 5% of droppers, and would stop excusing long partitions of 15% to 20%. Neither rule was built.
 
+**Partial fix.** Colluders that refuse every sample of the sentinel now get the least jury, which acquits them at once, so their cases do not add up: the relay was ejected in eight of eight seeds.
+Those that refuse for three tenths of the time keep their cases open for an epoch, and still shield it.
+
 **Test.** `TestOpenBugs/colluders-fake-shared-outage` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -144,6 +144,10 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 			config.Scenario.Cartel.SubscriberShare, config.Scenario.Cartel.BilledFraction = 0.15, 1
 		}, func(result *world.Result) error { return errors.Join(checkEjections(result), checkAuditShare(result)) }},
 		{"unreachable relay", addUnreachableRelay, checkEjections},
+		{"colluders that refuse every sample of the sentinel", func(config *world.Config) {
+			addUnreachableRelay(config)
+			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
+		}, checkEjections},
 		{"no sentinel", removeSentinel, checkHonestDeposits},
 		{"allowed loss while the load rises", func(config *world.Config) {
 			config.Scenario.Relays.LossyFraction = 0.5
@@ -223,7 +227,7 @@ func TestOpenBugs(t *testing.T) {
 		}, checkEjections, "not ejected within three epochs"},
 		{"colluders-fake-shared-outage", func(config *world.Config) {
 			addUnreachableRelay(config)
-			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
+			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 0.3, 0.15)(config)
 		}, checkEjections, "not ejected within three epochs"},
 		{"provoked-flags-cost-deposits", func(config *world.Config) {
 			removeSentinel(config)
