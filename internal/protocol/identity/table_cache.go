@@ -12,16 +12,11 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const (
-	// The base point's table has 384 KiB, and a key's 129 KiB (journal/signature-tables.md).
-	baseWindowBits, keyWindowBits = 8, 6
-	maxTermCount                  = scalarBits/baseWindowBits + scalarBits/keyWindowBits + 2
-	// tableThreshold valid signatures earn a key its table. They take ten times as long as building it, which bounds what
-	// any sequence of keys can waste.
-	tableThreshold = 256
-)
+// tableThreshold valid signatures earn a key its table. They take six times as long as building it, which bounds what any
+// sequence of keys can waste (journal/signature-tables.md).
+const tableThreshold = 512
 
-var getBaseTable = sync.OnceValue(func() *pointTable { return newPointTable(edwards25519.NewGeneratorPoint(), baseWindowBits) })
+var getBaseTable = sync.OnceValue(func() *pointTable { return newPointTable(edwards25519.NewGeneratorPoint()) })
 
 // TableCache verifies the signatures of busy keys in half of the time. It never changes a result, and is safe for
 // concurrent use.
@@ -87,7 +82,7 @@ func (c TableCache) countValidSignature(known *tabledKey) {
 		c.keys.ContainsOrAdd(known.key, known)
 	case 1 + tableThreshold:
 		if point, err := new(edwards25519.Point).SetBytes(known.key[:]); err == nil && c.tableOwners != nil {
-			known.negatedTable.Store(newPointTable(point.Negate(point), keyWindowBits))
+			known.negatedTable.Store(newPointTable(point.Negate(point)))
 			c.tableOwners.Add(known, struct{}{})
 		}
 	}
@@ -107,10 +102,10 @@ func (k *tabledKey) isExactSignature(domain Domain, network protocol.NetworkID, 
 	hashed := append(append(make([]byte, 0, 320), signature[:32]...), k.key[:]...) // It stays on the stack.
 	digest := sha512.Sum512(appendSignedBytes(hashed, domain, network, payload))
 	_, _ = challenge.SetUniformBytes(digest[:]) // It fails only for another length.
-	terms := termBuffers.Get().(*[maxTermCount]term)
+	terms := termBuffers.Get().(*[2 * rowCount]term)
 	defer termBuffers.Put(terms)
 	return encodeSum(table.appendTerms(getBaseTable().appendTerms(terms[:0], &response), &challenge)) == [32]byte(signature)
 }
 
-// termBuffers keeps 7 KiB off the stack of each goroutine that reads a connection.
-var termBuffers = sync.Pool{New: func() any { return new([maxTermCount]term) }}
+// termBuffers keeps 6 KiB off the stack of each goroutine that reads a connection.
+var termBuffers = sync.Pool{New: func() any { return new([2 * rowCount]term) }}

@@ -135,16 +135,14 @@ func TestTableAcceptsOrdinarySignaturesAndNoAlteredBit(t *testing.T) {
 func TestPointTableAgreesWithScalarMult(t *testing.T) {
 	point := new(edwards25519.Point).ScalarBaseMult(newRandomScalar())
 	point.Add(point, listTorsionPoints(t)[1])
-	for _, windowBits := range []int{baseWindowBits, keyWindowBits} {
-		table := newPointTable(point, windowBits)
-		for fill := range 256 { // Repeated bytes reach every digit, and carry through all windows.
-			encoded := slices.Repeat([]byte{byte(fill)}, 32)
-			encoded[31] &= 0x0f
-			scalar, err := edwards25519.NewScalar().SetCanonicalBytes(encoded)
-			require.NoError(t, err)
-			for _, scalar := range []*edwards25519.Scalar{scalar, edwards25519.NewScalar().Negate(scalar), newRandomScalar()} {
-				require.Equal(t, [32]byte(new(edwards25519.Point).ScalarMult(scalar, point).Bytes()), encodeSum(table.appendTerms(nil, scalar)), "%x", scalar.Bytes())
-			}
+	table := newPointTable(point)
+	for fill := range 256 { // Repeated bytes reach every digit, and carry through all windows.
+		encoded := slices.Repeat([]byte{byte(fill)}, 32)
+		encoded[31] &= 0x0f
+		scalar, err := edwards25519.NewScalar().SetCanonicalBytes(encoded)
+		require.NoError(t, err)
+		for _, scalar := range []*edwards25519.Scalar{scalar, edwards25519.NewScalar().Negate(scalar), newRandomScalar()} {
+			require.Equal(t, [32]byte(new(edwards25519.Point).ScalarMult(scalar, point).Bytes()), encodeSum(table.appendTerms(nil, scalar)), "%x", scalar.Bytes())
 		}
 	}
 }
@@ -194,7 +192,7 @@ func BenchmarkTableCache(b *testing.B) {
 			}
 			keys[index], signatures[index] = signer.Public(), signer.Sign(tableDomain, protocol.NetworkID{}, getPayload(index))
 		}
-		tables, expanded := NewTableCache(1024, 64), libcache.NewVerifier(libcache.NewLRUCache(1024))
+		tables, expanded := NewTableCache(1024, 32), libcache.NewVerifier(libcache.NewLRUCache(1024))
 		for name, verify := range map[string]func(int) bool{
 			"tables": func(index int) bool {
 				return tables.Verify(keys[index], tableDomain, protocol.NetworkID{}, getPayload(index), signatures[index])

@@ -16,7 +16,7 @@ const frameDomain identity.Domain = "stream-frame.3"
 const ProofSize = HeaderSize + ciphertextOffset + sha256.Size
 
 // publisherKeys is shared by all Verifiers, because one key signs many streams.
-var publisherKeys = identity.NewTableCache(1024, 64)
+var publisherKeys = identity.NewTableCache(1024, 32)
 
 // ErrInvalidSignature reports a frame or proof that the stream's publisher did not sign.
 var ErrInvalidSignature = errors.New("invalid publisher signature")
