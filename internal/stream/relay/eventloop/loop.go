@@ -117,20 +117,18 @@ func (l *Loop) Post(task func()) {
 func (l *Loop) Continue(rest func()) { l.continuation = rest }
 
 func (l *Loop) runUntilIdle() {
+	l.taskMutex.Lock()
+	l.isAwake = true
+	l.taskMutex.Unlock()
 	startedAt := time.Now()
 	for yieldedAt := startedAt; ; {
-		l.taskMutex.Lock()
-		l.isAwake = true
-		l.taskMutex.Unlock()
-
 		l.mutex.Lock()
 		hadEvents := l.poller.handleEvents(yieldedAt.Sub(startedAt) >= busyThreshold)
-		task := l.takeTask()
-		if task != nil {
+		if task := l.takeTask(); task != nil {
 			task()
 		}
 		l.mutex.Unlock()
-		if !hadEvents && task == nil {
+		if !hadEvents && l.trySleep() {
 			return
 		}
 		if time.Since(yieldedAt) >= yieldInterval {
@@ -140,13 +138,21 @@ func (l *Loop) runUntilIdle() {
 	}
 }
 
+// trySleep reports false while a task waits. After true, Post wakes the Loop.
+func (l *Loop) trySleep() bool {
+	l.taskMutex.Lock()
+	defer l.taskMutex.Unlock()
+	l.isAwake = len(l.tasks) > 0 || l.continuation != nil
+	return !l.isAwake
+}
+
 func (l *Loop) takeTask() (task func()) {
 	if task, l.continuation = l.continuation, nil; task != nil {
 		return task
 	}
 	l.taskMutex.Lock()
 	defer l.taskMutex.Unlock()
-	if l.isAwake = len(l.tasks) > 0; l.isAwake {
+	if len(l.tasks) > 0 {
 		task, l.tasks[0] = l.tasks[0], nil
 		l.tasks = l.tasks[1:]
 	}

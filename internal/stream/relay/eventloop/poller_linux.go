@@ -1,16 +1,15 @@
 package eventloop
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
@@ -22,13 +21,10 @@ type poller struct {
 	loop       *Loop
 	descriptor int
 	// file registers descriptor with the Go runtime, so an idle Loop parks like any other goroutine.
-	file   *os.File
-	waiter syscall.RawConn
-	// wakeFile is an edge-triggered eventfd, which is never read.
-	wakeFile *os.File
-	waker    syscall.RawConn
-	sockets  map[int32]*pollSocket
-	events   [maxEventCount]unix.EpollEvent
+	file    *os.File
+	waiter  syscall.RawConn
+	sockets map[int32]*pollSocket
+	events  [maxEventCount]unix.EpollEvent
 	// All sockets share these buffers: ciphertext read, plaintext read, and ciphertext to write.
 	inputBuffer, plaintextBuffer, outputBuffer []byte
 	frames                                     []wire.Frame
@@ -39,17 +35,8 @@ func newPoller(loop *Loop) (*poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
-	wakeDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(descriptor))
-	}
-	setupErr := errors.Join(unix.SetNonblock(descriptor, true),
-		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, wakeDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: -1}))
-	p := &poller{
-		loop: loop, descriptor: descriptor, sockets: make(map[int32]*pollSocket),
-		file: os.NewFile(uintptr(descriptor), "epoll"), wakeFile: os.NewFile(uintptr(wakeDescriptor), "eventfd"),
-	}
-	p.waker, _ = p.wakeFile.SyscallConn() // It fails only for a nil file.
+	setupErr := unix.SetNonblock(descriptor, true)
+	p := &poller{loop: loop, descriptor: descriptor, sockets: make(map[int32]*pollSocket), file: os.NewFile(uintptr(descriptor), "epoll")}
 	p.waiter, err = p.file.SyscallConn()
 	if err = errors.Join(setupErr, err); err != nil {
 		p.close()
@@ -58,22 +45,21 @@ func newPoller(loop *Loop) (*poller, error) {
 	return p, nil
 }
 
-func (p *poller) close() { _ = errors.Join(p.file.Close(), p.wakeFile.Close()) }
+func (p *poller) close() { _ = p.file.Close() }
 
-// callWhenReady calls run whenever the epoll descriptor becomes readable, until close.
+// callWhenReady calls run whenever the epoll descriptor becomes readable, and after each wake, until close.
 func (p *poller) callWhenReady(run func()) {
-	_ = p.waiter.Read(func(uintptr) bool {
+	runAndWait := func(uintptr) bool {
 		run()
 		return false
-	})
+	}
+	for p.file.SetReadDeadline(time.Time{}) == nil {
+		_ = p.waiter.Read(runAndWait) // It ends with wake or close.
+	}
 }
 
-func (p *poller) wake() {
-	// It fails only after close, and would block only after 2^64 calls.
-	_ = p.waker.Control(func(descriptor uintptr) {
-		_, _ = transport.WriteNonblocking(int(descriptor), binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
-	})
-}
+// wake interrupts the Loop's wait with a past deadline, which needs no system call. It fails only after close.
+func (p *poller) wake() { _ = p.file.SetReadDeadline(time.Unix(1, 0)) }
 
 // pollEvents wakes the runtime's monitor thread only for a busy Loop. On one core, nothing else then polls the sockets of
 // other goroutines.
