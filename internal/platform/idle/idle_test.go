@@ -53,21 +53,3 @@ func TestThreadsFollowTheLoadAndAreRestored(t *testing.T) {
 	<-done
 	require.Equal(t, 3, runtime.GOMAXPROCS(0))
 }
-
-func TestTickerReportsMissedTicksOnceAndEnds(t *testing.T) {
-	const interval = 5 * time.Millisecond
-	for _, runTicker := range []func(context.Context, time.Duration, func(time.Time)){RunTicker, runGoTicker} {
-		ctx, cancel := context.WithCancel(t.Context())
-		var dueTimes []time.Time
-		runTicker(ctx, interval, func(dueAt time.Time) {
-			require.False(t, time.Now().Before(dueAt))
-			if dueTimes = append(dueTimes, dueAt); len(dueTimes) == 1 {
-				time.Sleep(10 * interval)
-			} else if len(dueTimes) == 3 {
-				cancel()
-			}
-		})
-		cancel()
-		require.Greater(t, dueTimes[2].Sub(dueTimes[0]), 9*interval)
-	}
-}

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/platform/idle"
+	"github.com/streamjury/streamjury/internal/platform/timer"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -196,8 +196,13 @@ func (s *Server) listStreams() []*stream {
 
 func (s *Server) runMaintenance() {
 	var meter bandwidthMeter
-	tickCount := 0
-	idle.RunTicker(s.ctx, maintenanceInterval, func(dueAt time.Time) {
+	ticker := timer.NewPrecise()
+	context.AfterFunc(s.ctx, ticker.Close)
+	for tickCount, dueAt := 0, time.Now(); ; tickCount++ {
+		dueAt = dueAt.Add(max(time.Since(dueAt).Truncate(maintenanceInterval), maintenanceInterval)) // Missed ticks become one.
+		if ticker.Reset(time.Until(dueAt)); !ticker.Wait() {
+			return
+		}
 		for _, sh := range s.shards {
 			sh.delay.sendProbe(dueAt, sh.Post)
 		}
@@ -210,12 +215,11 @@ func (s *Server) runMaintenance() {
 			}
 			s.shedTraffic(&meter)
 		}
-		tickCount++
 		now := s.config.Now()
 		for _, st := range s.listStreams() {
 			if isExpired := st.checkTimeouts(now); isExpired {
 				s.removeExpiredStream(st, now)
 			}
 		}
-	})
+	}
 }

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package idle
+
+import (
+	"context"
+)
+
+func limitThreads(context.Context, *loadMeter) {}
