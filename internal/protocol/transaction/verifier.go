@@ -12,7 +12,7 @@ import (
 )
 
 // signerKeys has capacity for every relay, publisher and sponsor of the full scale. Its tables take up to 40 MiB.
-var signerKeys = identity.NewTableCache(signerKeyCount, 256)
+var signerKeys = identity.NewTableCache(signerKeyCount, 96)
 
 var untabledSignerKeys = identity.NewTableCache(signerKeyCount, 0)
 
