@@ -56,7 +56,7 @@ func serveRelay(config daemonConfig) error {
 		listener = droppingListener{Listener: listener, honesty: honesty}
 	}
 	return relaynode.Run(context.Background(), relaynode.Config{
-		Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener,
+		Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener, ChecksItself: true,
 		Limits:  relay.Limits{LiveBytesPerSecond: math.MaxUint64}, // Loopback has no link speed.
 		OnReady: func(node *relaynode.Node) { go idle.LimitThreads(context.Background(), node.Server.GetQueueDelay) },
 	})
