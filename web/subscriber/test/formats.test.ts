@@ -117,7 +117,8 @@ test("tickets, receipts and releases have the same signatures", async () => {
   const ticket = receipt.ticket!;
   const ticketStream = await createStream(decodeHex(vectors.network_id), route);
   const pkcs8 = decodeHex(`302e020100300506032b657004220420${vectors.subscriber_seed}`);
-  const key = new SubscriberKey(ticket.subscriberKey, await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]));
+  const privateKey = await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]);
+  const key = new SubscriberKey(ticket.subscriberKey, async (signedBytes) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, signedBytes)));
 
   assert.ok(await new PublicKey(route.serviceKey).verifySignature(await encodeTicket(ticketStream, ticket), ticket.signature));
   assert.deepEqual(await key.signBytes(encodeReceipt(ticketStream, report.ticket!, report)), report.signature);

@@ -1,4 +1,5 @@
 import { distantFuture, type Duration, millisecond, type Time } from "../time.js";
+import { platform } from "./platform.js";
 
 /** setTimeout fires at once for a longer delay. */
 const maxTimeoutMs = 2 ** 31 - 1;
@@ -10,6 +11,7 @@ export function getTime(): Time {
 
 /** Runs callback outside the chain of nested timeouts, which a hidden tab wakes only once a minute. */
 function postTask(callback: () => void): void {
+  if (!platform.isBrowser) return callback();
   const { port1, port2 } = new MessageChannel();
   port1.onmessage = () => {
     port1.close();

@@ -1,6 +1,7 @@
 import { minResponseTimeout } from "../core/link.js";
 import { type Duration, getBackoff, second, type Time } from "../time.js";
 import { getTime, Timer } from "./clock.js";
+import { platform } from "./platform.js";
 
 const maxTurnDuration = 5 * second;
 /** Chromium's greatest delay of a handshake is random, from this to maxTurnDuration. */
@@ -63,6 +64,7 @@ export class HandshakeQueue {
   constructor(private readonly sendProbe = sendHttpProbe) {}
 
   addHandshake(handshake: Handshake): void {
+    if (!platform.isBrowser) return handshake.startHandshake();
     this.waiting.add(handshake);
     this.advanceQueue();
   }

@@ -1,3 +1,5 @@
+import { platform } from "./platform.js";
+
 /** Chromium holds back every further WebSocket until one has closed. See journal/page-socket-limit.md. */
 const maxPageSockets = 255;
 /** What subscriptions may reserve. The rest is room for the backups of a failover. */
@@ -7,12 +9,9 @@ const maxUnframedSockets = 32;
 
 let reservedCount = 0;
 
-/** What the entry point for Node replaces. */
-export const platform: { maxReservedSockets: number; WebSocket?: typeof WebSocket } = { maxReservedSockets };
-
 /** Reserves a subscription's permanent sockets, and returns the function that releases them once. */
 export function reserveSockets(count: number): () => void {
-  if (reservedCount + count > platform.maxReservedSockets) {
+  if (platform.isBrowser && reservedCount + count > maxReservedSockets) {
     throw new RangeError(
       `the page's subscriptions use ${reservedCount} of ${maxReservedSockets} WebSockets, and this one needs ${count}: ` +
         "close one, omit liveBackup, or combine streams into one with subjects",

@@ -6,6 +6,7 @@
 import { type Bytes, concatenateBytes, createView, encodeInteger, encodeText } from "./bytes.js";
 import { type Frame, InvalidFrameError } from "./frame.js";
 import { ciphertextOffset, type Header, isSameRun, messageOverhead } from "./header.js";
+import { type Decrypt, primitives } from "./primitives.js";
 import { getGeneration, type Sequence } from "./sequence.js";
 
 const maxPayloadSize = 16 << 10;
@@ -28,25 +29,23 @@ export interface BatchMessage {
 
 /** Decrypts the batches of one payload key. */
 export class Decrypter {
-  private lastRun: { header: Header; key: Promise<CryptoKey> } | undefined;
+  private lastRun: { header: Header; decrypt: Promise<Decrypt> } | undefined;
 
   constructor(private readonly payloadKey: Bytes) {}
 
   /** Every subscriber has the payload key, so only a Verifier shows that the publisher sent frame. */
   async decryptBatch(header: Header, frame: Frame): Promise<BatchMessage[]> {
-    if (!this.lastRun || !isSameRun(this.lastRun.header, header)) this.lastRun = { header, key: this.deriveRunKey(header) };
+    if (!this.lastRun || !isSameRun(this.lastRun.header, header)) this.lastRun = { header, decrypt: this.deriveCipher(header) };
     const iv = concatenateBytes(new Uint8Array(8), encodeInteger(header.batchNumber, 4));
-    const plaintext = await crypto.subtle.decrypt({ name: "AES-GCM", iv }, await this.lastRun.key, frame.subarray(ciphertextOffset)).catch((cause) => {
+    const plaintext = await (await this.lastRun.decrypt)(iv, frame.subarray(ciphertextOffset)).catch((cause) => {
       throw new Error(`payload key ${header.keyId} does not decrypt the batch at sequence ${header.firstSequence}`, { cause });
     });
-    return decodeMessages(header, new Uint8Array(plaintext));
+    return decodeMessages(header, plaintext);
   }
 
-  private async deriveRunKey(header: Header): Promise<CryptoKey> {
+  private deriveCipher(header: Header): Promise<Decrypt> {
     const info = concatenateBytes(encodeText(cipherLabel), encodeInteger(getGeneration(header.firstSequence), 8), encodeInteger(header.runId, 8));
-    const secret = await crypto.subtle.importKey("raw", this.payloadKey, "HKDF", false, ["deriveKey"]);
-    const derivation = { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info };
-    return crypto.subtle.deriveKey(derivation, secret, { name: "AES-GCM", length: 256 }, false, ["decrypt"]);
+    return primitives.deriveCipher(this.payloadKey, info);
   }
 }
 

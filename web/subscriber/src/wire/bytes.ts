@@ -1,4 +1,8 @@
+import { primitives } from "./primitives.js";
+
 export type Bytes = Uint8Array<ArrayBuffer>;
+
+const textEncoder = new TextEncoder();
 
 export function concatenateBytes(...parts: Uint8Array[]): Bytes {
   const joined = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
@@ -26,9 +30,9 @@ export function encodeInteger(value: number | bigint, size: 1 | 2 | 4 | 8): Byte
 }
 
 export function encodeText(text: string): Bytes {
-  return new TextEncoder().encode(text);
+  return textEncoder.encode(text);
 }
 
-export async function hashBytes(bytes: Bytes): Promise<Bytes> {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
+export function hashBytes(bytes: Bytes): Promise<Bytes> {
+  return primitives.hashBytes(bytes);
 }

@@ -1,25 +1,32 @@
-// Ed25519 through WebCrypto, with the domain separation of internal/protocol/identity.
+// Ed25519, with the domain separation of internal/protocol/identity.
 
 import { type Bytes, concatenateBytes, encodeText } from "./bytes.js";
+import { primitives, type Sign, type Verify } from "./primitives.js";
 
-const algorithm = "Ed25519";
 export const publicKeySize = 32;
 
 export function encodeSignedBytes(domain: string, networkId: Uint8Array, ...payload: Uint8Array[]): Bytes {
   return concatenateBytes(encodeText(`streamjury/v1/${domain}\0`), networkId, ...payload);
 }
 
+/** A sponsor's few keys sign the grants and frames of all its streams. */
+const importedKeys = new Map<string, Promise<Verify | undefined>>();
+const maxImportedKeys = 256;
+
 /** An absent or malformed key verifies no signature. */
 export class PublicKey {
-  private readonly imported: Promise<CryptoKey | undefined>;
+  private readonly imported: Promise<Verify | undefined>;
 
   constructor(encoded: Uint8Array) {
-    this.imported = crypto.subtle.importKey("raw", encoded.slice(), algorithm, false, ["verify"]).catch(() => undefined);
+    const name = encoded.length === publicKeySize ? encoded.join() : "";
+    if (importedKeys.size >= maxImportedKeys) importedKeys.clear();
+    this.imported = importedKeys.get(name) ?? primitives.importPublicKey(encoded).catch(() => undefined);
+    importedKeys.set(name, this.imported);
   }
 
   async verifySignature(signedBytes: Bytes, signature: Uint8Array): Promise<boolean> {
-    const key = await this.imported;
-    return key !== undefined && crypto.subtle.verify(algorithm, key, signature.slice(), signedBytes);
+    const verify = await this.imported;
+    return verify !== undefined && verify(signedBytes, signature);
   }
 }
 
@@ -27,17 +34,11 @@ export class PublicKey {
 export class SubscriberKey {
   constructor(
     readonly publicKey: Uint8Array,
-    private readonly privateKey: CryptoKey,
+    readonly signBytes: Sign,
   ) {}
 
-  /** The private key cannot be exported. */
   static async generate(): Promise<SubscriberKey> {
-    if (!globalThis.crypto?.subtle) throw new Error("WebCrypto is unavailable: serve the page over HTTPS or from localhost");
-    const pair = await crypto.subtle.generateKey(algorithm, false, ["sign", "verify"]);
-    return new SubscriberKey(new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey)), pair.privateKey);
-  }
-
-  async signBytes(signedBytes: Bytes): Promise<Bytes> {
-    return new Uint8Array(await crypto.subtle.sign(algorithm, this.privateKey, signedBytes));
+    const { publicKey, sign } = await primitives.generateKeyPair();
+    return new SubscriberKey(publicKey, sign);
   }
 }
