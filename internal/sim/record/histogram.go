@@ -16,6 +16,9 @@ const (
 // HistogramName names a distribution of durations.
 type HistogramName string
 
+// HistogramLateArrival has the time since traffic start of each delivery that missed its stream's deadline.
+const HistogramLateArrival HistogramName = "late_arrival"
+
 // A stall is the largest delivery latency on a subscription among the messages published while its relay was down.
 const (
 	HistogramKillStall  HistogramName = "kill_stall"

@@ -380,3 +380,20 @@ func TestMissingMessageIsPermittedOnlyWhileItsStreamIsUnserved(t *testing.T) {
 		require.Less(t, report.DeliveryRatioMin, 1.0)
 	}
 }
+
+func TestGoodputShowsACollapsePastSaturationAndTheEndOfTheRecovery(t *testing.T) {
+	r := newResult(t, "seed = 1\n", `seed = 1
+phase = [{ name = "base", at_s = 0 }, { name = "peak", at_s = 20, best_effort = true }, { name = "collapse", at_s = 40, best_effort = true }, { name = "recovered", at_s = 60 }]
+`)
+	for index, bucket := range r.plan.Buckets.List {
+		r.worker.Measurements.AddToSeries(record.SeriesOwed, index, []int64{0, 18_000, 98_000, 0}[bucket.PhaseIndex])
+		r.worker.Measurements.AddToSeries(record.SeriesDeliveries, index, []int64{0, 10_000, 2000, 0}[bucket.PhaseIndex])
+	}
+	r.coordinator.Measurements.EnsureHistogram(record.HistogramLateArrival).RecordDuration(30 * time.Second)
+	r.worker.Measurements.EnsureHistogram(record.HistogramLateArrival).RecordDuration(75 * time.Second)
+	report := r.judge(t)
+	for index, expected := range []float64{1, 1, 1.0 / 3, 1} {
+		require.InDelta(t, expected, report.Phases[index].GoodputShare, 1e-9, report.Phases[index].Name)
+	}
+	require.InDelta(t, 75, report.LastLateDeliveryS, 1)
+}

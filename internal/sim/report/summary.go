@@ -25,9 +25,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 	writeRow("delivery", "p50 %.1f ms, p99 %.1f ms; %d of %d owed messages received", r.DeliveryP50Ms, r.DeliveryP99Ms, r.ReceivedCount, r.OwedCount)
 	if len(r.Phases) > 1 {
 		for _, phase := range r.Phases {
-			writeRow("  "+phase.Name, "%.0f published/s, %.0f deliveries/s, p99 %.1f ms, delivery ratio %.6f",
-				phase.PublishedPerS, phase.DeliveriesPerS, phase.DeliveryP99Ms, phase.DeliveryRatio)
+			writeRow("  "+phase.Name, "%.0f published/s, %.0f deliveries/s, p99 %.1f ms, delivery ratio %.6f, goodput %.0f%%",
+				phase.PublishedPerS, phase.DeliveriesPerS, phase.DeliveryP99Ms, phase.DeliveryRatio, 100*phase.GoodputShare)
 		}
+		writeRow("  recovery", "the last late delivery arrived at %.1f s", r.LastLateDeliveryS)
 	}
 	if r.KillStall.Count+r.PauseStall.Count > 0 {
 		writeRow("stall", "p99 %.0f ms after a kill (%d subscriptions), %.0f ms after a pause (%d)",

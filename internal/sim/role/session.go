@@ -206,6 +206,9 @@ func (s *session) recordMessage(message subscriber.Message) {
 		if isOwed {
 			measurements.AddToSeries(record.SeriesReceived, scheduledBucket, 1)
 			measurements.EnsureHistogram(host.latencyNames[buckets.List[scheduledBucket].PhaseIndex]).RecordDuration(arrivalAt - publishedAt)
+			if arrivalAt-publishedAt > s.stream.Tier.DeadlineS.Duration() {
+				measurements.EnsureHistogram(record.HistogramLateArrival).RecordDuration(arrivalAt)
+			}
 		}
 	})
 }
