@@ -127,7 +127,7 @@ func (s *session) completeWrite(writeLocked func() error) error {
 	if err := writeLocked(); err != nil || s.socket == nil {
 		return err
 	}
-	return s.socket.Drain()
+	return s.socket.Drain(relayclient.WriteTimeout)
 }
 
 func (s *session) tryWriteScheduled() (isComplete bool) {
@@ -150,7 +150,7 @@ func (s *session) writeScheduledLocked() error {
 	frames := s.buffer[:0]
 	for stream := s.takeTurnLocked(); stream != nil; stream = s.takeTurnLocked() {
 		var requests publishercore.Requests
-		s.link.applyEvent(stream, func(now time.Time) { frames, requests = stream.core.AppendFrames(now, s.link.relayID, frames) })
+		frames, requests = stream.appendFrames(s.link, frames)
 		if requests.Attach {
 			attachedIDs = append(attachedIDs, uint32(stream.id))
 		}

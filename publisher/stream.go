@@ -59,6 +59,17 @@ func (s *stream) runRound(nextAt time.Time, startWrite func(*link)) {
 	s.executeActionsLocked(now, startWrite)
 }
 
+// appendFrames takes the stream's turn at writer, which takes any further turn without a wake-up.
+func (s *stream) appendFrames(writer *link, frames []byte) (_ []byte, requests publishercore.Requests) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := time.Now(); s.links[writer.relayID] == writer {
+		frames, requests = s.core.AppendFrames(now, writer.relayID, frames)
+		s.executeActionsLocked(now, func(*link) {})
+	}
+	return frames, requests
+}
+
 func (s *stream) endHoldLocked(now time.Time, startWrite func(*link)) {
 	s.hold.EndHold(now)
 	s.scheduleWritesLocked(s.heldRelays, startWrite)

@@ -70,6 +70,7 @@ type Subscription struct {
 	// borrowed is the link that Next reads, and polls the queue after. isNextReading is true until that has an event.
 	borrowed      *link
 	isNextReading bool
+	watch         contextWatch
 	// linkErr is the latest failure of a link, and endErr what Next returns after the last message.
 	linkErr, endErr error
 	queue           deliveryQueue
@@ -183,6 +184,7 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		s.endErr, s.hasEnded = cmp.Or(s.endErr, ErrClosed), true
 		s.cancel()
 		s.renewal.stopTimer()
+		s.watch.stop()
 		for _, pending := range []*timer.Timer{s.timer, s.renewal.longTicketTimer, s.statusLog.timer} {
 			pending.Stop()
 		}

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // maxBacklogBytes is far above what a caller writes between two calls of Drain. It bounds the answers that crypto/tls
@@ -18,6 +20,8 @@ type BacklogConn struct {
 
 	mutex   sync.Mutex
 	backlog []byte
+	// gathered is nil except during Gather.
+	gathered *[]byte
 }
 
 // NewBacklogConn returns nil unless socket is a *net.TCPConn, with or without UseDirectCalls, because another wrapper's
@@ -35,6 +39,32 @@ func NewBacklogConn(socket net.Conn) *BacklogConn {
 func (c *BacklogConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.gathered != nil {
+		*c.gathered = append(*c.gathered, data...)
+		return len(data), nil
+	}
+	return c.writeLocked(data)
+}
+
+var gatherBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Gather makes one system call for the writes during write, of which crypto/tls makes one for each record. One goroutine may
+// call it at a time.
+func (c *BacklogConn) Gather(write func() error) error {
+	buffer := gatherBuffers.Get().(*[]byte)
+	defer gatherBuffers.Put(buffer)
+	c.mutex.Lock()
+	*buffer, c.gathered = (*buffer)[:0], buffer
+	c.mutex.Unlock()
+	err := write()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.gathered = nil
+	_, writeErr := c.writeLocked(*buffer)
+	return cmp.Or(err, writeErr)
+}
+
+func (c *BacklogConn) writeLocked(data []byte) (int, error) {
 	writtenCount := 0
 	if len(c.backlog) == 0 {
 		writtenCount = writeWithoutBlocking(c.socket, data)
@@ -48,8 +78,13 @@ func (c *BacklogConn) Write(data []byte) (int, error) {
 // HasBacklog reports whether Drain has work.
 func (c *BacklogConn) HasBacklog() bool { return len(c.discardBacklog(0)) > 0 }
 
-// Drain blocks until the backlog is written. One goroutine may call it at a time.
-func (c *BacklogConn) Drain() error {
+// Drain blocks until the backlog is written, for at most timeout. One goroutine may call it at a time.
+func (c *BacklogConn) Drain(timeout time.Duration) error {
+	if !c.HasBacklog() {
+		return nil
+	}
+	_ = c.SetWriteDeadline(time.Now().Add(timeout)) // Both fail only on a closed socket, as the write does.
+	defer func() { _ = c.SetWriteDeadline(time.Time{}) }()
 	for backlog := c.discardBacklog(0); len(backlog) > 0; backlog = c.discardBacklog(len(backlog)) {
 		if _, err := c.Conn.Write(backlog); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,12 +42,12 @@ func TestBacklogKeepsTheOrderOfWritesToAPeerThatPauses(t *testing.T) {
 
 	drainErrs := make(chan error)
 	go func() {
-		drainErrs <- errors.Join(connection.Drain(), writeChunk(), connection.Drain(), connection.Close())
+		drainErrs <- errors.Join(connection.Drain(time.Minute), writeChunk(), connection.Gather(func() error { return errors.Join(writeChunk(), writeChunk()) }), connection.Drain(time.Minute), connection.Close())
 	}()
 	received, err := io.ReadAll(peer)
 	require.NoError(t, errors.Join(err, <-drainErrs))
 	require.True(t, bytes.Equal(written, received))
 
 	require.NoError(t, writeChunk())
-	require.ErrorIs(t, connection.Drain(), net.ErrClosed)
+	require.ErrorIs(t, connection.Drain(time.Minute), net.ErrClosed)
 }

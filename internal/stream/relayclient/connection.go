@@ -15,8 +15,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
-// writeTimeout bounds one write to a relay that has stopped reading.
-const writeTimeout = 10 * time.Second
+// WriteTimeout bounds one write to a relay that has stopped reading.
+const WriteTimeout = 10 * time.Second
 
 // CloseError is a relay's Close frame.
 type CloseError struct {
@@ -113,7 +113,10 @@ func (c *Connection) SetReadDeadline(deadline time.Time) {
 
 // WriteFrames writes one or more whole encoded frames.
 func (c *Connection) WriteFrames(frames []byte) error {
-	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if socket, neverBlocks := c.socket.(*transport.BacklogConn); neverBlocks {
+		return socket.Gather(func() error { return c.WriteWithoutTimeout(frames) })
+	}
+	if err := c.socket.SetWriteDeadline(time.Now().Add(WriteTimeout)); err != nil {
 		return err
 	}
 	return c.WriteWithoutTimeout(frames)

@@ -1,7 +1,6 @@
 package relaylink
 
 import (
-	"context"
 	"errors"
 	"os"
 	"time"
@@ -80,13 +79,8 @@ func (l *Link) leaveUnreadLocked() {
 	r.unreadTimer.Reset(time.Until(r.spareUntil))
 }
 
-// ReadBorrowed waits for frames, and calls the link's handlers for them. It also returns at InterruptRead and when ctx ends.
-func (l *Link) ReadBorrowed(ctx context.Context) {
-	if ctx.Done() != nil {
-		defer context.AfterFunc(ctx, l.InterruptRead)()
-	}
-	l.readFrames()
-}
+// ReadBorrowed waits for frames, or for InterruptRead, and calls the link's handlers for them.
+func (l *Link) ReadBorrowed() { l.readFrames() }
 
 // InterruptRead ends the present or the next wait of ReadBorrowed.
 func (l *Link) InterruptRead() {
