@@ -194,7 +194,7 @@ func (p *Publisher) deriveSecret(route *apiv1.StreamRoute) (payloadkey.Secret, e
 func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute, requestedAt time.Time) *stream {
 	var runID [8]byte
 	_, _ = rand.Read(runID[:]) // crypto/rand.Read never returns an error.
-	created := &stream{publisher: p, id: id, name: route.GetName(), hold: publishercore.HoldPolicy{Budget: p.config.LatencyBudget}}
+	created := &stream{publisher: p, id: id, name: route.GetName(), hold: publishercore.HoldPolicy{Budget: p.config.LatencyBudget, Interval: p.config.BatchInterval}}
 	created.core = publishercore.NewStream(time.Now(), publishercore.Config{
 		Key: p.config.Key, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
 		Verifier: wire.NewRouteVerifier(p.config.Ledger.NetworkID(), route), RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:]))),

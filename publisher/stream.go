@@ -27,9 +27,7 @@ type stream struct {
 	timerDeadline time.Time
 	// awaitsRound is true while the batcher lists the stream.
 	awaitsRound bool
-	// sealAt ends the open batch of a held stream that the batcher does not list.
-	sealAt time.Time
-	hold   publishercore.HoldPolicy
+	hold        publishercore.HoldPolicy
 	// heldRelays are the entries of Actions.Writable that wait for the end of the hold.
 	heldRelays []protocol.RelayID
 	// progress, when not nil, is closed at the core's next progress.
@@ -50,8 +48,8 @@ func (s *stream) runRound(nextAt time.Time, startWrite func(*link)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	s.awaitsRound, s.sealAt = false, now
-	if s.core.HandleRound(now); s.hold.CanHoldUntil(nextAt) {
+	s.awaitsRound = false
+	if s.core.HandleRound(now); s.hold.RecordRound(now, nextAt) {
 		s.executeActionsLocked(now, nil)
 		return
 	}
@@ -101,9 +99,7 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 		s.scheduleWritesLocked(actions.Writable, startWrite)
 	}
 	if actions.HasOpenedBatch && !s.awaitsRound {
-		if s.awaitsRound = s.publisher.batcher.addStream(now, s); !s.awaitsRound {
-			s.sealAt = now.Add(max(0, s.sealAt.Add(s.publisher.config.BatchInterval).Sub(now)))
-		}
+		s.awaitsRound = s.publisher.batcher.addStream(now, s)
 	}
 	if actions.HasProgress && s.progress != nil {
 		close(s.progress)
@@ -166,7 +162,7 @@ func (s *stream) applyAttempt(attempt func(now time.Time) bool) (progress <-chan
 
 func (s *stream) publishMessage(ctx context.Context, message wire.Message) (sequence Sequence, err error) {
 	waitError := s.waitUntil(ctx, func(now time.Time) bool {
-		if s.hold.IsHolding() && !s.awaitsRound && now.After(s.sealAt) {
+		if !s.awaitsRound && s.hold.IsBatchDue(now) {
 			s.core.HandleRound(now)
 			s.executeActionsLocked(now, nil)
 		}

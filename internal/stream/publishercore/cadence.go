@@ -25,7 +25,7 @@ type heldStream[T any] struct {
 }
 
 // AddBatch lists a stream in the next round, after Actions.HasOpenedBatch. A held stream does not cause a round, which would only
-// wake the publisher to sign. It is then not listed, and the driver calls HandleRound before a message that is too late for the batch.
+// wake the publisher to sign. It is then not listed, and the driver calls HandleRound once HoldPolicy.IsBatchDue.
 func (c *Cadence[T]) AddBatch(now time.Time, stream T, isHeld bool) (isListed bool) {
 	roundAt, isScheduled := c.GetRoundTime()
 	if isListed = !isHeld || isScheduled && roundAt.Sub(now) <= c.Interval; isListed {

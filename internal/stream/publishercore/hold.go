@@ -20,9 +20,12 @@ const (
 // HoldPolicy decides whether a stream's batches wait for later ones, to share a write and a wake-up at every relay and
 // subscriber. They stay separate batches, because the audit counts its evidence in those.
 type HoldPolicy struct {
-	// Budget is the longest time from a message to its write, or 0 for no holds. Deadline is that of the stream's route.
-	Budget, Deadline time.Duration
+	// Budget is the longest time from a message to its write, or 0 for no holds. Interval is that of the Cadence, and Deadline
+	// that of the stream's route.
+	Budget, Interval, Deadline time.Duration
 
+	// sealAt is when a round would seal the open batch, if the stream caused one.
+	sealAt    time.Time
 	isHolding bool
 	// periodEnd is that of the last hold, or of the one that the stream would have had. The estimate thus does not depend
 	// on the choices that it causes.
@@ -33,6 +36,7 @@ type HoldPolicy struct {
 
 // RecordBatch takes each opening of a batch. If that starts a hold, the driver passes sendAt to Cadence.AddHold.
 func (p *HoldPolicy) RecordBatch(now time.Time) (sendAt time.Time, startsHold bool) {
+	p.sealAt = now.Add(max(0, p.sealAt.Add(p.Interval).Sub(now)))
 	if p.savedShare -= p.savedShare / averagedBatchCount; p.isHolding || now.Before(p.periodEnd) {
 		p.savedShare += 1.0 / averagedBatchCount
 		return p.periodEnd, false
@@ -47,8 +51,12 @@ func (p *HoldPolicy) RecordBatch(now time.Time) (sendAt time.Time, startsHold bo
 // IsHolding reports whether a hold has started and not ended.
 func (p *HoldPolicy) IsHolding() bool { return p.isHolding }
 
-// CanHoldUntil reports whether the sealed batches may wait for the round at nextAt. Otherwise the driver sends them, and calls EndHold.
-func (p *HoldPolicy) CanHoldUntil(nextAt time.Time) bool {
+// IsBatchDue reports whether a message at now is too late for the open batch of a stream that the Cadence has not listed.
+func (p *HoldPolicy) IsBatchDue(now time.Time) bool { return p.isHolding && now.After(p.sealAt) }
+
+// RecordRound reports whether the sealed batches may wait for the round at nextAt. Otherwise the driver sends them, and calls EndHold.
+func (p *HoldPolicy) RecordRound(now, nextAt time.Time) (keepsHolding bool) {
+	p.sealAt = now
 	return p.isHolding && !p.periodEnd.Before(nextAt)
 }
 

@@ -18,7 +18,6 @@ type holdResult struct {
 func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result holdResult) {
 	cadence, now, isOpen := Cadence[int]{Interval: DefaultBatchInterval}, time.Unix(1, 0), false
 	var unsent []time.Time
-	var sealAt time.Time
 	var isListed bool
 	runRoundsUntil := func(end time.Time) {
 		for roundAt, isScheduled := cadence.GetRoundTime(); isScheduled && !roundAt.After(end); roundAt, isScheduled = cadence.GetRoundTime() {
@@ -27,7 +26,7 @@ func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result hol
 			}
 			streams, nextAt := cadence.TakeRound(now, nil)
 			require.NotEmpty(t, streams)
-			if isOpen, sealAt = false, now; policy.CanHoldUntil(nextAt) {
+			if isOpen = false; policy.RecordRound(now, nextAt) {
 				continue
 			}
 			policy.EndHold(now)
@@ -38,7 +37,7 @@ func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result hol
 	}
 	for _, gap := range gaps {
 		runRoundsUntil(now.Add(gap))
-		if unsent = append(unsent, now); isOpen && (isListed || !now.After(sealAt)) {
+		if unsent = append(unsent, now); isOpen && (isListed || !policy.IsBatchDue(now)) {
 			continue
 		}
 		result.batchCount++
@@ -46,7 +45,6 @@ func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result hol
 		if isOpen, isListed = true, cadence.AddBatch(now, 0, policy.IsHolding()); startsHold {
 			cadence.AddHold(0, sendAt)
 		}
-		sealAt = now.Add(max(0, sealAt.Add(cadence.Interval).Sub(now)))
 	}
 	runRoundsUntil(now.Add(time.Second))
 	require.Empty(t, unsent)
@@ -61,7 +59,7 @@ func newPoissonGaps(messagesPerS float64) []time.Duration {
 	return gaps
 }
 
-var defaultHoldPolicy = HoldPolicy{Budget: DefaultLatencyBudget, Deadline: 2 * time.Second}
+var defaultHoldPolicy = HoldPolicy{Budget: DefaultLatencyBudget, Interval: DefaultBatchInterval, Deadline: 2 * time.Second}
 
 func TestBusyStreamSharesWritesWithinTheBudgetAndKeepsItsBatches(t *testing.T) {
 	for _, messagesPerS := range []float64{16, 100, 1000, 20_000} {

@@ -45,6 +45,11 @@ type reading struct {
 	chain      wire.Chain
 }
 
+func (r *reading) recordWait(startedAt time.Time, wait time.Duration) {
+	spareTime := min(max(r.spareUntil.Sub(startedAt), 0)+wait, maxUnreadTime)
+	r.spareUntil = startedAt.Add(wait + spareTime)
+}
+
 // Borrow makes the caller the link's reader until it calls Return. If that fails, Config.HandleOffer says when to try again.
 func (l *Link) Borrow() (isBorrowed bool) {
 	l.mutex.Lock()
@@ -137,8 +142,7 @@ func (l *Link) readFrames() (isIdle, isOpen bool) {
 	startedAt := time.Now()
 	frame, readErr := l.connection.ReadFrame()
 	wait := time.Since(startedAt)
-	spareTime := min(max(l.reading.spareUntil.Sub(startedAt), 0)+wait, maxUnreadTime)
-	l.reading.spareUntil = startedAt.Add(wait + spareTime)
+	l.reading.recordWait(startedAt, wait)
 	if errors.Is(readErr, os.ErrDeadlineExceeded) && l.takeInterruption() {
 		return false, true
 	}
