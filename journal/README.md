@@ -12,6 +12,7 @@ is the design on paper that preceded the code.
 | | [package-groups](package-groups.md) | Ten ordered groups of packages, and generated lists of bugs |
 | | [operator-tools](operator-tools.md) | A join that checks the address, a forecast by the real planner, and an image without an engine |
 | | [self-check](self-check.md) | A relay samples itself, tests its link against other relays, and enters maintenance |
+| | [pay-explanations](pay-explanations.md) | The node derives why a stream paid a relay less, and when held pay is released |
 | | [assumptions-review](assumptions-review.md) | Faults that a reading against the libraries and hostile input found, and those left |
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |

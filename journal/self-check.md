@@ -57,6 +57,14 @@ Changes after the review:
 
 A witness that refuses while its own host retransmits would keep a network-wide loss from moving any relay. I left it out: in a small network the lossy relay causes most of its witnesses' retransmissions. The limit of a tenth covers that case.
 
+**Does packet loss convict?** Not in my runs. With the feature off, a loss of 10% opened no case in 330 s, at 5 and at 200 messages/s of 1,000 bytes: with a 5 s deadline and no delay on the path, TCP repairs it in time.
+The kernel had no netem, so a long path, on which that loss limits a connection to about 80 kB/s, was not run. A relay with only slow streams may thus leave although it would have been safe. It returns 5 s after its link does.
+
+## Cost
+
+At 50 deliveries/s, six relays with the self samples used 0.28% to 0.34% of a core, and six without 0.17% to 0.21%. That is 3 ms for each sample, three times my estimate. The history checker, with 14 relays under
+kills, pauses, partitions and publishers' restarts for 22 epochs, caused no entry.
+
 ## Droppers
 
 No rule changed: a node key could always start maintenance, and a dropper knows its loss. In `unlisted-auto-maintenance` a dropper at 12% leaves after every 30 s, and returns 6 s later. At a tenth of full scale all 36 were

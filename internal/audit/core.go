@@ -18,7 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Core is a Peer, a Juror or a Sentinel. It is not safe for concurrent use, and never modifies an event's messages.
+// Core is a Peer, a Juror, a Sentinel or Self. It is not safe for concurrent use, and never modifies an event's messages.
 type Core interface {
 	// Step applies one event. The returned slice is valid until the next call.
 	Step(now time.Time, event Event) []Action

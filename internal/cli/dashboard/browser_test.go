@@ -202,6 +202,7 @@ func BenchmarkPageLoad(b *testing.B) {
 	for name, size := range map[string]scale{
 		"small": smallScale,
 		// Both ends of each relay's connection to each node are in this process, so more nodes exceed the file limit.
+		"wide": {nodeCount: 1, relayCount: 6000, streamCount: 40_000, epochLength: 10 * time.Second, settledEpochCount: 12},
 		"full": {nodeCount: 1, relayCount: 6000, streamCount: 40_000, epochLength: 3 * time.Second, settledEpochCount: 144},
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,6 +205,16 @@ func TestEachEntryForSkipsLastsTwiceAsLong(t *testing.T) {
 		require.Equal(t, statusActive, r.getStatus())
 		require.Greater(t, time.Since(startedAt), minStay)
 	}
+}
+
+func TestVersion1MarkerOpens(t *testing.T) {
+	maintenance := autoMaintenance{config: Config{DataDirectory: t.TempDir()}}
+	path := filepath.Join(maintenance.config.DataDirectory, "auto-maintenance")
+	require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	require.False(t, maintenance.resume())
+	require.NoError(t, os.WriteFile(path, []byte("4711"), 0o600))
+	require.True(t, maintenance.resume())
+	require.EqualValues(t, 4711, maintenance.changeCount)
 }
 
 func TestTriggerRepeatsACleanTestRarelyUnlessTheLossRises(t *testing.T) {

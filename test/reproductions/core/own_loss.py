@@ -9,7 +9,7 @@ from court_network import *
 FAULT: str = sys.argv[1]
 MESSAGES_PER_S: int = int(sys.argv[2]) if len(sys.argv) > 2 else 5
 RELAY_COUNT, STAKE, WARM_UP_S, TIMEOUT_S = 13, 100000, 90, 330
-SUBSCRIBER_IP = "10.77.9.1"
+SUBSCRIBER_IP = "198.18.9.1"
 
 
 class SplitNetwork(Network):
@@ -21,15 +21,15 @@ class SplitNetwork(Network):
         holder = self.start_process("namespace", "--net", "sleep", "infinity", binary="unshare")
         wait_until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 10, "the namespace")
         self.relay_prefix: list[str] = ["nsenter", "--net", "--target", str(holder.pid)]
-        self.run_script([], f"ip link set lo up; ip address add 10.77.0.1/16 dev lo; ip link add outer type veth peer inner netns {holder.pid};"
-                            "ip address add 10.78.0.1/24 dev outer; ip link set outer up")
-        self.run_script(self.relay_prefix, "ip link set lo up; ip address add 10.78.0.2/24 dev inner; ip link set inner up; ip route add default via 10.78.0.1")
+        self.run_script([], f"ip link set lo up; ip address add 198.18.0.1/16 dev lo; ip link add outer type veth peer inner netns {holder.pid};"
+                            "ip address add 198.19.0.1/24 dev outer; ip link set outer up")
+        self.run_script(self.relay_prefix, "ip link set lo up; ip address add 198.19.0.2/24 dev inner; ip link set inner up; ip route add default via 198.19.0.1")
 
     def run_script(self, prefix: list[str], script: str) -> None:
         subprocess.run([*prefix, "sh", "-ec", script], check=True)
 
     def get_address(self, name: str, port: int) -> str:
-        return f"10.78.0.2:{port}" if name == "relay1" else super().get_address(name, port).replace("127.0.", "10.77.")
+        return f"198.19.0.2:{port}" if name == "relay1" else super().get_address(name, port).replace("127.0.", "198.18.")
 
     def start_daemons(self, *names: str) -> None:
         if names != ("relay1",):
