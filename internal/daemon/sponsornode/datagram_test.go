@@ -13,7 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
-func TestEachTransportAloneJoinsRenewsAndDenies(t *testing.T) {
+func TestEachTransportAloneJoinsRenewsReleasesAndDenies(t *testing.T) {
 	n := startSponsorNetwork(t)
 	for _, allowed := range []string{"udp", "tcp"} {
 		newSession := func(pinnedKey identity.PrivateKey) *issuerclient.Session {
@@ -32,6 +32,10 @@ func TestEachTransportAloneJoinsRenewsAndDenies(t *testing.T) {
 			require.NotEmpty(t, joined.LimitedTickets, allowed)
 			require.Empty(t, renewed.LimitedTickets, allowed)
 		}
+		leaving := newSession(n.sponsor.Key)
+		n.requireGrant(leaving, n.newToken(time.Hour, 0))
+		require.NoError(t, leaving.ReleaseTicket(n.NewContext()), allowed)
+
 		_, err := newSession(n.sponsor.Key).RequestGrant(n.NewContext(), "forged")
 		require.ErrorIs(t, err, issuerclient.ErrDenied, allowed)
 

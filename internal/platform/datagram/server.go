@@ -46,14 +46,14 @@ type Socket interface {
 }
 
 // Listen opens the UDP port of a host and port.
-func Listen(address string) (*net.UDPConn, error) {
+func Listen(address string) (Socket, error) {
 	opened, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
 	socket := opened.(*net.UDPConn)
 	_, _ = socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize) // Smaller ones cost only retransmissions.
-	return socket, nil
+	return useDirectWrites(socket)
 }
 
 // Server answers exchanges.

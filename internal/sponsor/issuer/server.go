@@ -3,7 +3,7 @@ package issuer
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -33,7 +33,7 @@ const (
 // wait in separate queues, so a storm of one class delays no other.
 type Server struct {
 	Handler http.Handler
-	// Datagrams serves IssueTickets over UDP.
+	// Datagrams serves IssueTickets and ReleaseTicket over UDP.
 	Datagrams datagram.Server
 
 	issuer *Issuer
@@ -98,18 +98,21 @@ func (s *Server) selectDatagramQueue(label string) *overload.Queue {
 	return s.joinDatagrams
 }
 
+// answerDatagram leaves it to TLS to report an error.
 func (i *Issuer) answerDatagram(ctx context.Context, encoded []byte) ([]byte, error) {
-	request := new(apiv1.IssueTicketsRequest)
-	if err := request.UnmarshalVT(encoded); err != nil {
+	tickets, release := new(apiv1.IssueTicketsRequest), new(apiv1.ReleaseTicketRequest)
+	switch {
+	case len(encoded) == 0:
+	case encoded[0] == issuerclient.DatagramIssueTickets && tickets.UnmarshalVT(encoded[1:]) == nil && len(tickets.GetRequests()) == 1:
+		i.datagrams.Inc()
+		response, err := i.IssueTickets(ctx, tickets)
+		if err != nil {
+			return nil, err
+		}
+		return response.MarshalVT()
+	case encoded[0] == issuerclient.DatagramReleaseTicket && release.UnmarshalVT(encoded[1:]) == nil:
+		_, err := i.ReleaseTicket(ctx, release)
 		return nil, err
 	}
-	if count := len(request.GetRequests()); count != 1 {
-		return nil, fmt.Errorf("requests has %d elements, expected 1", count)
-	}
-	i.datagrams.Inc()
-	response, err := i.IssueTickets(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return response.MarshalVT()
+	return nil, errors.New("the datagram is neither one ticket request nor a release")
 }

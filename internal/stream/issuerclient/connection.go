@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,6 +71,9 @@ type issuerConnection struct {
 	// silence is shared by the connections of one Issuer.getSponsor, and nil for a daemon.
 	silence    *retry.Silence
 	timedOutAt atomic.Pointer[time.Time]
+	// datagramTurn is held during an exchange, and answeredAt is the latest success of callByDatagram, or nil.
+	datagramTurn sync.Mutex
+	answeredAt   atomic.Pointer[time.Time]
 	// failure is the error of the latest request that the issuer did not answer, or nil.
 	failure atomic.Pointer[error]
 	// hasSilentHandshake is true if the issuer's host accepted a subscriber's latest connection, and its handshake timed out.

@@ -1,6 +1,7 @@
 package issuerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/platform/datagram"
 	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
@@ -49,44 +51,70 @@ func (p *datagramPath) getLinkDelay() time.Duration {
 	return 0
 }
 
-// ticketAttempt is one IssueTickets call to one issuer.
-type ticketAttempt struct {
+// A datagram starts with one of these methods, and continues with its request.
+const (
+	DatagramIssueTickets = 1 + iota
+	DatagramReleaseTicket
+)
+
+// datagramAttempt is one call to one issuer.
+type datagramAttempt[Response any] struct {
 	pool       *Pool
 	issuer     Issuer
 	connection *issuerConnection
-	request    *apiv1.IssueTicketsRequest
+	request    []byte
+	decode     func(*Response, []byte) error
+	sendByTLS  func(context.Context) (*Response, error)
 }
 
-type ticketsResult struct {
-	response *apiv1.IssueTicketsResponse
+type attemptResult[Response any] struct {
+	response *Response
 	err      error
 }
 
-// issueTickets sends a lone request as a datagram, which costs the issuer under half of a TLS connection. Watchlists and bursts share a connection.
-func (p *Pool) issueTickets(ctx context.Context, issuer Issuer, request *apiv1.IssueTicketsRequest) (response *apiv1.IssueTicketsResponse, err error) {
-	c := p.getConnection(issuer)
-	if len(request.Requests) > 1 || request.SizeVT() > datagram.MaxRequestSize || time.Since(c.tickets.answeredAt) < subscriberIdleTimeout || p.datagrams.isBlocked() {
-		response, err = c.client.IssueTickets(ctx, request)
-	} else {
-		response, err = ticketAttempt{p, issuer, c, request}.runBothTransports(ctx)
-	}
-	if err == nil {
-		c.tickets.answeredAt = time.Now()
-	}
-	return response, err
+// callByDatagram is Call with a datagram, which costs the issuer under half of a TLS connection. Large requests and bursts share a connection.
+func callByDatagram[Request, Response any](ctx context.Context, p *Pool, issuer Issuer, datagramMethod byte,
+	method func(apiv1connect.IssuerServiceClient, context.Context, *Request) (*Response, error), request *Request,
+	encode func(*Request) ([]byte, error), decode func(*Response, []byte) error,
+) (*Response, error) {
+	return Call(ctx, p, issuer, func(client apiv1connect.IssuerServiceClient, ctx context.Context, request *Request) (*Response, error) {
+		c := p.getConnection(issuer)
+		encoded, _ := encode(request) // It never fails.
+		send := func(ctx context.Context) (*Response, error) { return method(client, ctx, request) }
+		isBurst := time.Since(*cmp.Or(c.answeredAt.Load(), new(time.Time))) < subscriberIdleTimeout
+		if len(encoded) < datagram.MaxRequestSize && !isBurst && !p.datagrams.isBlocked() && c.datagramTurn.TryLock() {
+			defer c.datagramTurn.Unlock()
+			send = datagramAttempt[Response]{p, issuer, c, append([]byte{datagramMethod}, encoded...), decode, send}.runBothTransports
+		}
+		response, err := send(ctx)
+		if err == nil {
+			c.answeredAt.Store(new(time.Now()))
+		}
+		return response, err
+	}, request)
 }
 
-func (a ticketAttempt) isTLSDeferred() bool {
+// issueTickets sends a watchlist by TLS, because its grants would take too many datagrams.
+func (p *Pool) issueTickets(ctx context.Context, issuer Issuer, request *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
+	if len(request.GetRequests()) > 1 {
+		return Call(ctx, p, issuer, apiv1connect.IssuerServiceClient.IssueTickets, request)
+	}
+	return callByDatagram(ctx, p, issuer, DatagramIssueTickets, apiv1connect.IssuerServiceClient.IssueTickets, request,
+		(*apiv1.IssueTicketsRequest).MarshalVT, (*apiv1.IssueTicketsResponse).UnmarshalVT)
+}
+
+func (a datagramAttempt[Response]) isTLSDeferred() bool {
 	return a.pool.datagrams.getLinkDelay() > 0 && a.connection.silence.GetTimeoutCount() < maxDeferringTimeouts
 }
 
 // runBothTransports uses TLS after a datagram has failed, and from tlsDelay until an offer.
-func (a ticketAttempt) runBothTransports(ctx context.Context) (*apiv1.IssueTicketsResponse, error) {
+func (a datagramAttempt[Response]) runBothTransports(ctx context.Context) (*Response, error) {
 	offered, datagramResults, endExchange := a.startExchange(ctx)
-	defer endExchange()
+	defer func() { endExchange() }()
 	tlsContext, cancelTLS := context.WithCancel(ctx)
 	defer cancelTLS()
-	var tlsResults <-chan ticketsResult
+	var tlsResults <-chan attemptResult[Response]
+	var refusal error
 	for tlsDue := time.After(tlsDelay); ; {
 		select {
 		case <-tlsDue:
@@ -101,7 +129,12 @@ func (a ticketAttempt) runBothTransports(ctx context.Context) (*apiv1.IssueTicke
 			}
 			offered, tlsDue, tlsResults = nil, nil, nil
 		case result := <-tlsResults:
-			return result.response, result.err
+			if overload.FindRefusal(result.err) == nil || offered == nil {
+				return result.response, result.err
+			}
+			endExchange() // The overload may have dropped the hello, and the queue of datagrams is longer and faster.
+			offered, datagramResults, endExchange = a.startExchange(ctx)
+			refusal, tlsResults = result.err, nil
 		case result := <-datagramResults:
 			switch isTimeout := errors.Is(result.err, net.ErrClosed); {
 			case result.err == nil || overload.FindRefusal(result.err) != nil:
@@ -109,40 +142,42 @@ func (a ticketAttempt) runBothTransports(ctx context.Context) (*apiv1.IssueTicke
 			case isTimeout && a.isTLSDeferred():
 				return nil, fmt.Errorf("no answer has followed the issuer's offer: %w", context.DeadlineExceeded)
 			case tlsResults != nil:
+			case refusal != nil:
+				return nil, refusal
 			case isTimeout:
 				tlsResults = a.startFallback(ctx)
 			default:
-				return a.connection.client.IssueTickets(ctx, a.request)
+				return a.sendByTLS(ctx)
 			}
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, cmp.Or(refusal, ctx.Err())
 		}
 	}
 }
 
 // startFallback sends the request of an unanswered datagram by TLS.
-func (a ticketAttempt) startFallback(ctx context.Context) <-chan ticketsResult {
-	results := make(chan ticketsResult, 1)
+func (a datagramAttempt[Response]) startFallback(ctx context.Context) <-chan attemptResult[Response] {
+	results := make(chan attemptResult[Response], 1)
 	go func() {
-		response, err := a.connection.client.IssueTickets(ctx, a.request)
+		response, err := a.sendByTLS(ctx)
 		if err == nil {
 			a.pool.datagrams.blockedAt.Store(new(time.Now()))
 		}
-		results <- ticketsResult{response, err}
+		results <- attemptResult[Response]{response, err}
 	}()
 	return results
 }
 
 // startExchange extends the timeout of ctx while an issuer that has sent an offer may have the request in its queue. If ctx has
 // timed out, end lets the exchange measure the delay of a late offer.
-func (a ticketAttempt) startExchange(ctx context.Context) (_ <-chan struct{}, _ <-chan ticketsResult, end func()) {
+func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan struct{}, _ <-chan attemptResult[Response], end func()) {
 	if delay := a.pool.datagrams.getLinkDelay(); delay > 0 {
 		a.connection.extendTimeout(delay)
 	}
-	offered, results := make(chan struct{}), make(chan ticketsResult, 1)
+	offered, results := make(chan struct{}), make(chan attemptResult[Response], 1)
 	exchangeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var timer *time.Timer
-	exchange := datagram.Exchange{Label: getRenewalPass(ctx), MaxWait: datagram.MaxWait}
+	exchange := datagram.Exchange{Request: a.request, Label: getRenewalPass(ctx), MaxWait: datagram.MaxWait}
 	if exchange.Label != "" {
 		exchange.MaxWait = overload.MaxSilentWait
 	}
@@ -165,7 +200,7 @@ func (a ticketAttempt) startExchange(ctx context.Context) (_ <-chan struct{}, _ 
 			timer.Stop()
 			a.connection.extendTimeout(0)
 		}
-		results <- ticketsResult{response, err}
+		results <- attemptResult[Response]{response, err}
 	}()
 	return offered, results, func() {
 		if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
@@ -176,16 +211,15 @@ func (a ticketAttempt) startExchange(ctx context.Context) (_ <-chan struct{}, _ 
 	}
 }
 
-func (a ticketAttempt) runExchange(ctx context.Context, exchange datagram.Exchange) (*apiv1.IssueTicketsResponse, error) {
+func (a datagramAttempt[Response]) runExchange(ctx context.Context, exchange datagram.Exchange) (*Response, error) {
 	socket, err := transport.ResolveDial(a.pool.dial)(ctx, "udp", a.issuer.Address)
 	if err != nil {
 		return nil, err
 	}
-	exchange.Request, _ = a.request.MarshalVT() // It never fails.
 	encoded, err := exchange.Run(ctx, socket)
 	if err != nil {
 		return nil, err
 	}
-	response := new(apiv1.IssueTicketsResponse)
-	return response, response.UnmarshalVT(encoded)
+	response := new(Response)
+	return response, a.decode(response, encoded)
 }

@@ -158,6 +158,28 @@ func TestIssuerThatIsSilentOnBothTransportsCostsOneTimeout(t *testing.T) {
 	})
 }
 
+func TestRefusalOfTLSGetsOneMoreHello(t *testing.T) {
+	for _, lostHelloCount := range []int32{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var helloCount atomic.Int32
+			issuer := startStubIssuer(t, identity.PrivateKey{}, func(*datagramtest.Packet) (time.Duration, bool) { return 0, helloCount.Add(1) > lostHelloCount })
+			pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
+				if network == "tcp" {
+					return nil, &overload.BusyError{RetryDelay: time.Minute}
+				}
+				return issuer.dial(ctx, network, address)
+			})
+			transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+			if lostHelloCount == 1 {
+				require.Equal(t, "datagram", transportName)
+			} else {
+				require.Equal(t, &overload.BusyError{RetryDelay: time.Minute}, overload.FindRefusal(err))
+				require.Equal(t, lostHelloCount, helloCount.Load())
+			}
+		})
+	}
+}
+
 func TestSlowPathWithoutDatagramsJoinsSoonAfterASilentIssuer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer, startedAt := startStubIssuer(t, identity.PrivateKey{}, nil), time.Now()

@@ -237,7 +237,8 @@ func (s *Session) ReleaseTicket(ctx context.Context) error {
 		return nil
 	}
 	held := state.ticket
-	_, err := Call(ctx, s.pool, state.issuer, apiv1connect.IssuerServiceClient.ReleaseTicket,
-		&apiv1.ReleaseTicketRequest{Ticket: held, Signature: ticket.SignRelease(s.subscriberKey, state.stream.Network, held)})
+	_, err := callByDatagram(ctx, s.pool, state.issuer, DatagramReleaseTicket, apiv1connect.IssuerServiceClient.ReleaseTicket,
+		&apiv1.ReleaseTicketRequest{Ticket: held, Signature: ticket.SignRelease(s.subscriberKey, state.stream.Network, held)},
+		(*apiv1.ReleaseTicketRequest).MarshalVT, (*apiv1.ReleaseTicketResponse).UnmarshalVT)
 	return err
 }

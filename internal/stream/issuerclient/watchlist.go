@@ -6,12 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 )
 
@@ -29,8 +27,6 @@ type ticketBatcher struct {
 	isSending bool
 	// hasFinished is true once no call has been left to send.
 	hasFinished atomic.Bool
-	// answeredAt is the time of the latest response. Only the sending goroutine uses it.
-	answeredAt time.Time
 }
 
 // ticketCall is one subscription's request. result or err is set before done is closed.
@@ -112,9 +108,7 @@ func (p *Pool) sendBatch(issuer Issuer, batch []*ticketCall) (results []*apiv1.T
 			}
 		})()
 	}
-	response, err := Call(ctx, p, issuer, func(_ apiv1connect.IssuerServiceClient, ctx context.Context, request *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
-		return p.issueTickets(ctx, issuer, request)
-	}, request)
+	response, err := p.issueTickets(ctx, issuer, request)
 	if err == nil && len(response.GetResults()) != len(batch) {
 		err = fmt.Errorf("the response has %d results for %d requests", len(response.GetResults()), len(batch))
 	}
