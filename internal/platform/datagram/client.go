@@ -34,6 +34,8 @@ type Offer struct {
 	Credential []byte
 	// Delay is the time since the hello.
 	Delay time.Duration
+	// ExpectedWait is that in the server's queue, and at most Exchange.MaxWait.
+	ExpectedWait time.Duration
 }
 
 // Exchange is a client's side of one request.
@@ -66,7 +68,7 @@ func (e Exchange) Run(ctx context.Context, socket net.Conn) ([]byte, error) {
 	}); err != nil {
 		return nil, err
 	}
-	offer.Delay = time.Since(startedAt)
+	offer.Delay, offer.ExpectedWait = time.Since(startedAt), min(offer.ExpectedWait, e.MaxWait)
 	if err := e.AcceptOffer(offer.Offer); err != nil {
 		return nil, err
 	}
@@ -75,7 +77,7 @@ func (e Exchange) Run(ctx context.Context, socket net.Conn) ([]byte, error) {
 		return nil, err
 	}
 	var response partialResponse
-	for wait, delay := min(offer.expectedWait, e.MaxWait), GetRetransmitDelay(offer.Delay); ; wait, delay = 0, retry.AddJitter(2*delay) {
+	for wait, delay := offer.ExpectedWait, GetRetransmitDelay(offer.Delay); ; wait, delay = 0, retry.AddJitter(2*delay) {
 		if err := c.sendPacket(request, time.Now().Add(wait+delay), response.addPacket); err == nil {
 			break
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -112,7 +114,6 @@ func (c *conversation) sendPacket(packet []byte, deadline time.Time, handleAnswe
 type parsedOffer struct {
 	Offer
 	cookie, hpkeKey []byte
-	expectedWait    time.Duration
 }
 
 // parseOffer returns nil for a malformed offer or an invalid signature.
@@ -123,7 +124,7 @@ func parseOffer(input cryptobyte.String) *parsedOffer {
 		!input.CopyBytes(offer.Key[:]) || !input.ReadBytes(&signature, identity.SignatureSize) || !offer.Key.Verify(offerDomain, protocol.NetworkID{}, offer.hpkeKey, signature) {
 		return nil
 	}
-	offer.Credential, offer.expectedWait = input, overload.ParseDuration(wait)
+	offer.Credential, offer.ExpectedWait = input, overload.ParseDuration(wait)
 	return offer
 }
 

@@ -50,7 +50,7 @@ const (
 	// MaxRequestSize bounds the request of an exchange.
 	MaxRequestSize = maxPacketSize - headerSize - cookieSize - 1 - maxLabelSize - hpkeKeySize - aeadTagSize
 
-	// MaxWait bounds the time for which a request waits in a server's queue, and so the failover from a host that stops meanwhile.
+	// MaxWait bounds the expected wait in a server's queue, and so the failover from a host that stops meanwhile.
 	MaxWait = 20 * time.Second
 
 	// offerDomain also names the HPKE suite: DHKEM(P-256), HKDF-SHA256 and AES-128-GCM.

@@ -174,9 +174,9 @@ func (q *Queue) WaitForTurn(ctx context.Context, source Source) error {
 }
 
 // RunInTurn calls task on a new goroutine: with nil when the caller may start, or with its refusal. The caller waits without a
-// goroutine or a timer, so it is refused at once if the wait would be too long, or else when it reaches the front too late.
+// goroutine or a timer, so it is refused at once if the expected wait exceeds MaxWait, or else at the front after twice that.
 func (q *Queue) RunInTurn(source Source, task func(*BusyError)) {
-	giveUpAt := time.Now().Add(q.limits.MaxWait)
+	giveUpAt := time.Now().Add(2 * q.limits.MaxWait)
 	waiting, refusal := q.addWaiterWithin(q.limits.MaxWait, source, func() {
 		var refusal *BusyError
 		if time.Now().After(giveUpAt) {

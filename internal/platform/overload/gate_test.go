@@ -180,7 +180,7 @@ func TestTaskIsRefusedIfItWouldWaitOrHasWaitedTooLong(t *testing.T) {
 		}
 		addTasks(100) // The queue holds 10 s, or 100 tasks.
 		requireResults(2*roundSize, true)
-		time.Sleep(11 * time.Second)
+		time.Sleep(21 * time.Second)
 		for range 7 {
 			runRound()
 		}

@@ -187,7 +187,8 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 			a.pool.datagrams.slowOffer.Store(&slowOffer{offer.Delay, time.Now()})
 		}
 		if err = errors.Join(err, ctx.Err()); err == nil {
-			timeout := exchange.MaxWait + datagram.GetRetransmitDelay(offer.Delay) + requestTimeout
+			// A request that is lost is repeated after the expected wait, and then has to wait again.
+			timeout := offer.ExpectedWait + datagram.GetRetransmitDelay(offer.Delay) + exchange.MaxWait + requestTimeout
 			a.connection.extendTimeout(timeout)
 			timer = time.AfterFunc(timeout, cancel)
 			close(offered)
