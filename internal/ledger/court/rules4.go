@@ -44,7 +44,7 @@ func (c *Court) ActivateRules4(isUpgrade bool) {
 	}
 }
 
-// reviseCase lets a conclusive record end a running panel. One of declared loss is a confirmation, so the accused gains nothing by causing it.
+// reviseCase lets a conclusive record end a running panel. In the follow-up window it must eject, or the accused could end the jury with one.
 func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 	if c.getService(openCase.AccusedId) != ServiceActive && len(openCase.Flags) > 0 {
 		openCase.IsInterrupted = true
@@ -52,7 +52,13 @@ func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {
 	c.applyPathFaults(openCase)
 	c.reviseTotalLoss(openCase)
 	panel := GetCurrentPanel(openCase)
-	if record := selectRecord(openCase); record != nil && hasLivePanel(openCase) && c.supersedesPanel(record.Record, panel) {
+	record := selectRecord(openCase).GetRecord()
+	if record == nil || !hasLivePanel(openCase) {
+		return
+	}
+	isEjecting := record.Charge == apiv1.Charge_CHARGE_DROPPING || c.repeatsConfirmation(openCase, record.Samples.Downtime)
+	isInWindow := panel.Kind == followUpJury && panel.CountsFromMs >= c.getFollowUpWindow(openCase).FromMs
+	if (isEjecting || !isInWindow) && c.supersedesPanel(record, panel) {
 		c.enqueueCase(openCase, panel.Kind)
 	}
 }

@@ -137,10 +137,7 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 	c.addEffect(proof)
 
 	confirmed := c.selectConfirmation(openCase, panel)
-	if confirmed == nil && panel.Kind == followUpJury && !openCase.SharedOutage { // The earlier confirmations stand.
-		c.endFollowUp(openCase, panel)
-		return
-	} else if confirmed == nil {
+	if confirmed == nil { // A further jury would be one more chance to overlook a shared outage.
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
 		return
 	}

@@ -275,7 +275,7 @@ func TestFirstJuryOnASentinelsTotalLossIsTheLeast(t *testing.T) {
 	require.EqualValues(t, rules.LeastCountingSeatMessages, court.GetCurrentPanel(n.getOpenCase()).SeatMessageBudget)
 }
 
-func TestFollowUpThatFindsASharedOutageIsDrawnAgain(t *testing.T) {
+func TestFollowUpThatFindsASharedOutageEndsTheCase(t *testing.T) {
 	n := launchCourtNetwork(t)
 	n.startFault(n.accusedID, relayFault{downPercent: 10})
 	n.accuseOfDowntime(n.accusedID)
@@ -283,8 +283,5 @@ func TestFollowUpThatFindsASharedOutageIsDrawnAgain(t *testing.T) {
 	n.unreachableControlCount = 6
 	n.startFault(n.accusedID, relayFault{downPercent: 100, isUnreachable: true})
 	n.runAudits(epochLength / 2)
-	n.requireStatus(relayActive)
-	n.unreachableControlCount = 0
-	n.runAudits(epochLength / 2)
-	require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_EJECTED}, n.listVerdicts())
+	require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_UNPAID}, n.listVerdicts())
 }
