@@ -41,6 +41,9 @@ is the design on paper that preceded the code.
 | | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
 | | [relay-admission](relay-admission.md) | A fair share of each resource |
 | | [network-cost](network-cost.md) | Raw system calls, and why whole networks miss their CPU target |
+| | [latency-budget](latency-budget.md) | A busy stream holds its writes and chains its batches; merging them slowed the audit |
+| | [subscriber-wake-ups](subscriber-wake-ups.md) | `Next` reads its connection, and timers share a timerfd |
+| | [node-client-cost](node-client-cost.md) | Node's own cryptography in place of WebCrypto |
 | | [client-cost](client-cost.md) | Shared batch rounds and less memory in the client libraries, and a rejected poller |
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
 | | [relay-heap-goal](relay-heap-goal.md) | A full history gets an eighth of its size as the collector's headroom |

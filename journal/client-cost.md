@@ -82,6 +82,8 @@ Of the 19 KiB of heap that remain, crypto/tls holds about 5. The collector's hea
 | `Next` reads the socket itself, as in the first release | Not built. It saves one wake-up for each batch, but repairs must continue while nobody calls `Next`. |
 | Fewer acknowledgements | They do not appear in the publisher's profile. |
 
+[Later](subscriber-wake-ups.md) `Next` did come to read the socket, and [holds](latency-budget.md) made a hash chain useful.
+
 ## The stall with a live backup
 
 A fault adds nothing that the benchmark can tell from its noise. With 200 subscriptions the p99 of 12 runs was 6.4 to 18.2 ms after

@@ -28,6 +28,8 @@ From the start of `Watchlist.open` to the last of 2,000 last values, on a devnet
 So half of the 28 s was the host's load. The rest is now flat: signature checks 25%, signing and key generation 7%, sockets about 25%. It is 5 ms a stream, seven times the Go client's.
 A program that follows thousands of streams should use a [gateway](../docs/gateway.md).
 
+A page opens its limit of 240 streams, with their last values, in 2.9; 2.7; 2.5 s. Chromium runs the handshakes with one host one at a time. That was left as it is.
+
 ## Wrong guess
 
 That the devnet's short epoch was the cause, with 1,000 heartbeats a second during the start. The long epoch is no faster.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -50,4 +51,17 @@ func TestBacklogKeepsTheOrderOfWritesToAPeerThatPauses(t *testing.T) {
 
 	require.NoError(t, writeChunk())
 	require.ErrorIs(t, connection.Drain(time.Minute), net.ErrClosed)
+}
+
+func TestDrainFailsAtItsTimeout(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	connection := transport.NewBacklogConn(socket)
+	_, err = connection.Write(make([]byte, 32<<20))
+	require.NoError(t, err)
+	require.ErrorIs(t, connection.Drain(10*time.Millisecond), os.ErrDeadlineExceeded)
 }

@@ -389,11 +389,14 @@ phase = [{ name = "base", at_s = 0 }, { name = "peak", at_s = 20, best_effort = 
 		r.worker.Measurements.AddToSeries(record.SeriesOwed, index, []int64{0, 18_000, 98_000, 0}[bucket.PhaseIndex])
 		r.worker.Measurements.AddToSeries(record.SeriesDeliveries, index, []int64{0, 10_000, 2000, 0}[bucket.PhaseIndex])
 	}
-	r.coordinator.Measurements.EnsureHistogram(record.HistogramLateArrival).RecordDuration(30 * time.Second)
+	for range 2000 {
+		r.coordinator.Measurements.EnsureHistogram(record.HistogramLateArrival).RecordDuration(65 * time.Second)
+	}
 	r.worker.Measurements.EnsureHistogram(record.HistogramLateArrival).RecordDuration(75 * time.Second)
 	report := r.judge(t)
 	for index, expected := range []float64{1, 1, 1.0 / 3, 1} {
 		require.InDelta(t, expected, report.Phases[index].GoodputShare, 1e-9, report.Phases[index].Name)
 	}
+	require.InDelta(t, 65, report.BacklogEndS, 1)
 	require.InDelta(t, 75, report.LastLateDeliveryS, 1)
 }

@@ -28,7 +28,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 			writeRow("  "+phase.Name, "%.0f published/s, %.0f deliveries/s, p99 %.1f ms, delivery ratio %.6f, goodput %.0f%%",
 				phase.PublishedPerS, phase.DeliveriesPerS, phase.DeliveryP99Ms, phase.DeliveryRatio, 100*phase.GoodputShare)
 		}
-		writeRow("  recovery", "the last late delivery arrived at %.1f s", r.LastLateDeliveryS)
+		writeRow("  late", "99.9%% of the late deliveries had arrived at %.1f s, and the last at %.1f s", r.BacklogEndS, r.LastLateDeliveryS)
 	}
 	if r.KillStall.Count+r.PauseStall.Count > 0 {
 		writeRow("stall", "p99 %.0f ms after a kill (%d subscriptions), %.0f ms after a pause (%d)",
