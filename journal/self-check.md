@@ -57,7 +57,7 @@ Changes after the review:
 
 A witness that refuses while its own host retransmits would keep a network-wide loss from moving any relay. I left it out: in a small network the lossy relay causes most of its witnesses' retransmissions. The limit of a tenth covers that case.
 
-**Does packet loss convict?** Not in my runs. With the feature off, a loss of 10% opened no case in 330 s, at 5 and at 200 messages/s of 1,000 bytes: with a 5 s deadline and no delay on the path, TCP repairs it in time.
+**Does packet loss convict?** Not in my runs. With the feature off, a loss of 10% opened no case in 330 s, at 5 and at 200 messages/s of 1,000 bytes: nor did 40% at 50 messages/s. With a 5 s deadline and no delay on the path, TCP probably repairs most of it in time; I did not measure the lateness.
 The kernel had no netem, so a long path, on which that loss limits a connection to about 80 kB/s, was not run. A relay with only slow streams may thus leave although it would have been safe. It returns 5 s after its link does.
 
 ## Cost

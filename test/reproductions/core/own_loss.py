@@ -1,6 +1,6 @@
 """Checks that a relay with a fault of its own is in maintenance before any case, with real processes and 10-minute epochs.
 
-Usage, as root, after `make build`: unshare --net python3 test/reproductions/core/own_loss.py FAULT [MESSAGES_PER_S]
+Usage, as root, after `make build`: unshare --net python3 test/reproductions/core/own_loss.py FAULT [MESSAGES_PER_S [LINK_LOSS_PERCENT]]
 FAULT is outbound or inbound (its link loses 10% of the packets), skips (its process omits 10% of the batches), or subscribers
 (the paths of all its subscribers lose 30%, and it must stay). CONTROL=1 turns automatic maintenance off.
 """
@@ -8,6 +8,7 @@ from court_network import *
 
 FAULT: str = sys.argv[1]
 MESSAGES_PER_S: int = int(sys.argv[2]) if len(sys.argv) > 2 else 5
+LINK_LOSS_PERCENT: int = int(sys.argv[3]) if len(sys.argv) > 3 else 10
 RELAY_COUNT, STAKE, WARM_UP_S, TIMEOUT_S = 13, 100000, 90, 330
 SUBSCRIBER_IP = "198.18.9.1"
 
@@ -43,7 +44,7 @@ class SplitNetwork(Network):
         return name == "relay1" and FAULT == "skips" or super().is_ready(name)
 
     def set_packet_loss(self, is_lossy: bool) -> None:
-        prefix, match, percent = {"outbound": ([], "iifname outer", 10), "inbound": (self.relay_prefix, "iifname inner", 10),
+        prefix, match, percent = {"outbound": ([], "iifname outer", LINK_LOSS_PERCENT), "inbound": (self.relay_prefix, "iifname inner", LINK_LOSS_PERCENT),
                                   "subscribers": ([], f"iifname outer ip daddr {SUBSCRIBER_IP}", 30)}[FAULT]
         table = f"table ip loss {{ chain input {{ type filter hook input priority 0; {match} numgen random mod 100 < {percent} drop; }}; }}"
         subprocess.run([*prefix, "nft", table if is_lossy else "delete table ip loss"], check=True)
