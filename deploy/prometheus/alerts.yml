@@ -17,6 +17,83 @@ groups:
 
   - name: streamjury-sponsor
     rules:
+      # Every daemon of a sponsor exports the same figures of its streams, so these rules take one sponsor for each job.
+      - alert: SponsorRunwayLow
+        expr: >-
+          min by (job) (streamjury_sponsor_shortest_runway_seconds)
+          < (max by (job) (streamjury_sponsor_budget_runway_seconds > 0) / 2 or max by (job) (streamjury_sponsor_budget_runway_seconds) + 6 * 3600)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A stream's deposit lasts for {{ $value | humanizeDuration }}."
+      - alert: SponsorStreamsUnfunded
+        expr: max by (job) (streamjury_sponsor_unhealthy_streams{problem="unfunded"}) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} streams have spent their deposits, so their relays are unpaid."
+      - alert: SponsorPublisherSilent
+        expr: max by (job) (streamjury_sponsor_unhealthy_streams{problem="no_publisher"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} streams with subscribers have lost their publisher."
+      - alert: SponsorStreamsWithoutRelay
+        expr: max by (job) (streamjury_sponsor_unhealthy_streams{problem="no_relay"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} streams have no relay that the ledger hears from."
+      - alert: SponsorStreamsUnavailable
+        expr: >-
+          sum by (job) (increase(streamjury_sponsor_samples_total{outcome="unavailable"}[30m]))
+          / sum by (job) (increase(streamjury_sponsor_samples_total[30m])) > 0.05
+          and sum by (job) (increase(streamjury_sponsor_samples_total{outcome="unavailable"}[30m])) >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the sentinels' samples got no service."
+      - alert: SponsorMessagesLost
+        expr: >-
+          sum by (job) (increase(streamjury_sponsor_sampled_messages_total{outcome="lost"}[30m]))
+          / sum by (job) (increase(streamjury_sponsor_sampled_messages_total[30m])) > 0.01
+          and sum by (job) (increase(streamjury_sponsor_sampled_messages_total{outcome="lost"}[30m])) >= 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Relays skipped {{ $value | humanizePercentage }} of the sampled messages."
+      - alert: SponsorWithoutLedger
+        expr: streamjury_sponsor_ledger_connected == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost the ledger, so it learns of no route, revocation or problem."
+      - alert: IssuerOverloaded
+        expr: max_over_time(streamjury_issuer_queue_wait_seconds[1m]) > 5 or increase(streamjury_issuer_overload_refusals_total[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Joins wait at {{ $labels.instance }}, or are told to return later."
+      - alert: IssuerDeniesTokens
+        expr: >-
+          sum by (job) (increase(streamjury_issuer_denied_tokens_total[5m]))
+          / sum by (job) (increase(streamjury_issuer_tickets_total{outcome!="audit"}[5m])) > 0.5
+          and sum by (job) (increase(streamjury_issuer_denied_tokens_total[5m])) >= 20
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The issuers deny the tokens of {{ $value | humanizePercentage }} of the requests."
+      - alert: IssuerGrantsBestEffort
+        expr: >-
+          sum by (job) (increase(streamjury_issuer_tickets_total{outcome="best_effort"}[30m]))
+          / sum by (job) (increase(streamjury_issuer_tickets_total{outcome=~"issued|best_effort"}[30m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the tickets are past the relays' quotas."
+      - alert: IssuersLackOneCounter
+        expr: sum by (job) (streamjury_issuer_is_counter) != 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} issuers count the audiences, expected 1."
       - alert: SponsorIndexConflict
         expr: streamjury_sponsor_index_conflict == 1
         for: 1m

@@ -102,6 +102,8 @@ type Sample struct {
 	skipCount float64
 	delivered cost
 	loss      [measureCount][classCount]float64
+	// measurement is nil unless the sample belongs to the sweep.
+	measurement *Measurement
 	// counted is the part of the result that the Core already has, and isProgress marks a copy with a further part.
 	counted    sampleCounts
 	isProgress bool
@@ -212,6 +214,7 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 		s.recordLoss(now, observation.Fault, observation.Missed.Messages)
 	}
 	s.setLatest(now, header)
+	s.measurement.addFrame(now, header)
 	s.statedCount, s.hasInvalidFrame = 0, false
 	if (observation.Fault == subscribercore.FaultLate || observation.Late.Batches > 0) && now.Sub(s.queuedUntil) > s.timing.Deadline {
 		s.observeLateFrame(now, header)
@@ -237,6 +240,7 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 // recordLoss counts a run of runLength lost messages, without the part that a Pong has already shown.
 func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength uint64) {
 	count, class := float64(runLength-min(runLength, s.statedCount)), getFaultClass(fault)
+	s.measurement.addLoss(count)
 	if class == classDeclared && !now.Before(s.windowStart) {
 		s.gap.addRun(now, s.latest.GetHead(), runLength)
 	}

@@ -214,6 +214,7 @@ func (s *Sample) getFailureTime() time.Time {
 
 // DiscardDowntime is called on a done sample whose timing the auditor's own host may have caused. Skips still count.
 func (s *Sample) DiscardDowntime() {
+	s.measurement = nil
 	for measure := range s.loss {
 		s.loss[measure][classDeclared], s.loss[measure][classPath] = 0, 0
 	}

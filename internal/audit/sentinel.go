@@ -59,6 +59,7 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	}
 	s.advanceSweep(now)
 	s.settleBudget(now, event)
+	s.markSweepSamples()
 	return s.actions
 }
 

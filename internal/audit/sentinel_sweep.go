@@ -34,7 +34,7 @@ func (s *Sentinel) advanceSweep(now time.Time) {
 		// The unsigned differences wrap around after the highest ID.
 		s.sweep.lastRelay = slices.MinFunc(s.positions, func(a, b Position) int { return cmp.Compare(a.Relay-s.sweep.lastRelay-1, b.Relay-s.sweep.lastRelay-1) }).Relay
 		audited := s.ensureSuspect(now, s.sweep.lastRelay)
-		audited.needsSample = true
+		audited.needsSample, audited.awaitsMeasurement = true, true
 		s.scheduleSuspect(now, audited)
 	}
 	perWindow := float64(periodsPerEpoch * rules.WindowEpochs * len(s.positions))

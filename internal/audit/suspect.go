@@ -43,6 +43,8 @@ type suspect struct {
 	focus      focus
 	// needsSample asks for one fresh sample soon, whatever the score, unless the budget has no surplus.
 	needsSample bool
+	// awaitsMeasurement is true from the relay's turn in the sweep until its next fresh sample.
+	awaitsMeasurement bool
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.

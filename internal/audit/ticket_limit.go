@@ -34,7 +34,9 @@ func (o TicketOrder) getPrice() float64 {
 // EndEarly ends a sample whose last ticket is used up, or whose dial has failed on the auditor's own host. An outage that
 // is not yet confirmed does not count, because the relay can no longer end it.
 func (s *Sample) EndEarly(now time.Time) []LinkAction {
-	s.actions = s.actions[:0]
+	if s.actions = s.actions[:0]; s.windowStart.IsZero() { // The relay has had no chance to answer.
+		s.measurement = nil
+	}
 	return s.completeSample(now)
 }
 

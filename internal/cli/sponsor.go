@@ -24,6 +24,7 @@ type sponsorCommands struct {
 	ReplaceSecrets sponsorReplaceSecretsCommand `cmd:"" help:"Replace a leaked token secret together with the service key, which ends every ticket that it has admitted."`
 	Budget         sponsorBudgetCommands        `cmd:"" help:"Keep the streams funded while the sponsor's key is offline."`
 	Statement      sponsorStatementCommand      `cmd:"" help:"List what each stream paid in each epoch."`
+	SLA            sponsorSLACommand            `cmd:"" name:"sla" help:"List the availability, loss and delay that the sentinels have measured for each stream."`
 	List           sponsorListCommand           `cmd:"" help:"List the admitted sponsors."`
 }
 

@@ -9,8 +9,12 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/monitor"
 )
 
-type sponsorRunCommand struct {
+type serviceKeyFlag struct {
 	ServiceKey string `type:"path" env:"STREAMJURY_SERVICE_KEY" placeholder:"FILE" help:"Key file that signs tickets, audience reports and sentinel records."`
+}
+
+type sponsorRunCommand struct {
+	serviceKeyFlag
 	dataDirectoryFlag
 	monitorFlag
 	accessFlags

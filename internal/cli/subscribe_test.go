@@ -16,12 +16,14 @@ import (
 )
 
 // startDevnet returns the flag that selects its configuration file.
-func startDevnet(t *testing.T) (configFlag string) {
+func startDevnet(t *testing.T) (configFlag string) { return startDevnetWithEpoch(t, 20_000) }
+
+func startDevnetWithEpoch(t *testing.T, epochMs int64) (configFlag string) {
 	ctx, stop := context.WithCancel(context.Background())
 	ready, done := make(chan devnet.Summary, 1), make(chan error, 1)
 	config := devnet.Config{
 		Directory: t.TempDir(), OnReady: func(summary devnet.Summary) { ready <- summary },
-		Layout: devnet.Layout{RelayCount: 5, EpochMs: 20_000, FirstPort: 7400, Host: fmt.Sprintf("127.%d.%d.10", 1+rand.N(250), rand.N(250))},
+		Layout: devnet.Layout{RelayCount: 5, EpochMs: epochMs, FirstPort: 7400, Host: fmt.Sprintf("127.%d.%d.10", 1+rand.N(250), rand.N(250))},
 	}
 	go func() { done <- devnet.Run(ctx, config) }()
 	select {

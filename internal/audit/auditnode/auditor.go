@@ -41,8 +41,10 @@ type Config struct {
 	Dial transport.DialFunc
 	// AuditDial opens covert subscriptions, and defaults to Dial.
 	AuditDial transport.DialFunc
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// OnMeasurement, when set, gets each result of a sentinel's sweep.
+	OnMeasurement func(protocol.StreamID, *audit.Measurement)
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // auditor holds the connections that one process's cores share.
@@ -112,6 +114,9 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 		return audit.TicketsFetched{Request: action, Tickets: a.tickets.fetchTickets(ctx, action)}
 	case audit.RunSample:
 		a.runSample(ctx, now, action.Sample, sendEvent)
+		if measured := action.Sample.GetMeasurement(); measured != nil && a.OnMeasurement != nil {
+			a.OnMeasurement(protocol.StreamID(action.Sample.Stream.GetStreamId()), measured)
+		}
 		return audit.SampleEnded(action)
 	case audit.SendProbe:
 		return a.probePeer(ctx, action.Position)

@@ -32,6 +32,7 @@ const (
 	clientConfig = `genesis = "genesis.json"
 admin_key = "admin.key"
 sponsor_key = "sponsor.key"
+service_key = "service.key"
 publisher_key = "publisher.key"
 token_secret = "token.secret"
 token_file = "token"

@@ -19,15 +19,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/audit/auditnode"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/platform/datagram"
 	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/sponsor/secretstore"
+	"github.com/streamjury/streamjury/internal/sponsor/servicelevel"
 	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 )
 
@@ -119,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := daemon.createServices(ledger, peers); err != nil {
 		return err
 	}
-	return daemon.runServices(ctx)
+	return daemon.runServices(ctx, ledger)
 }
 
 type daemon struct {
@@ -132,6 +137,7 @@ type daemon struct {
 	// Each service is nil without its listener.
 	issuer   *issuer.Issuer
 	sentinel *auditnode.Sentinel
+	levels   *servicelevel.Store
 	// routeChecker is set when sentinel is not.
 	routeChecker *auditnode.RouteChecker
 }
@@ -162,12 +168,18 @@ func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool)
 		sentinelConfig.LocalIssuer = d.issuer.IssueSentinelTickets
 	}
 	if err == nil && config.SentinelListener != nil {
+		d.levels = servicelevel.NewStore(filepath.Join(config.DataDirectory, "service-levels"), config.ServiceKey.Public(), config.Metrics)
+		sentinelConfig.OnMeasurement = func(stream protocol.StreamID, measured *audit.Measurement) {
+			if route := d.view.GetSnapshot().Routes[stream]; route != nil { // Relays rightly refuse a closed stream.
+				d.levels.AddMeasurement(route.GetName(), measured, d.view.Now())
+			}
+		}
 		d.sentinel, err = auditnode.NewSentinel(sentinelConfig)
 	}
 	return err
 }
 
-func (d *daemon) runServices(ctx context.Context) error {
+func (d *daemon) runServices(ctx context.Context, ledger *client.Client) error {
 	group, ctx := errgroup.WithContext(ctx)
 	ready := make(chan struct{})
 	group.Go(func() error { return d.view.Run(ctx) })
@@ -211,8 +223,14 @@ func (d *daemon) runServices(ctx context.Context) error {
 	}
 	if d.sentinel != nil {
 		group.Go(func() error { d.sentinel.Run(ctx); return nil })
-		startServer(d.config.SentinelListener, d.sentinel.NewHandler(), pinnedTLS, auditnode.MaxSentinelConnections)
+		group.Go(func() error { d.levels.Run(ctx, d.config.Logger); return nil })
+		services := http.NewServeMux()
+		services.Handle("/", d.sentinel.NewHandler())
+		services.Handle(apiv1connect.NewServiceLevelServiceHandler(d.levels, rpc.WithCodec()))
+		startServer(d.config.SentinelListener, services, pinnedTLS, auditnode.MaxSentinelConnections)
 	}
+	health := newStreamHealth(d.config.Metrics, d.config.Logger, d.view.IsConnected)
+	group.Go(func() error { health.followStreams(ctx, d.view, ledger); return nil })
 	conflicts := newConflictGauge(d.config.Metrics)
 	group.Go(func() error { return d.checkReplicas(ctx, conflicts) })
 	if d.config.OnReady != nil {
