@@ -16,8 +16,8 @@ const (
 	selfSpeedUp        = 16
 	// selfLossEpochs is the memory of the estimate: the time in which the ejected loss uses up the allowance.
 	selfLossEpochs = rules.AllowedLoss / rules.EjectedLoss
-	// MaxSelfLoss separates the allowed loss from the ejected one. The estimate exceeds it before the allowance is used up.
-	MaxSelfLoss = 0.03
+	// maxSelfLoss separates the allowed loss from the ejected one. The estimate exceeds it before the allowance is used up.
+	maxSelfLoss = 0.03
 )
 
 var selfPolicy = policy{baseRate: 1, ticketCount: 1}
@@ -29,13 +29,16 @@ type Self struct {
 	engine
 	target    *apiv1.AuditTarget
 	lossRatio decayingRate
+	// burstEndsBy is when a total loss would have used up the allowance, counted from the first of the recent skips.
+	burstEndsBy time.Time
 }
 
 // SelfSampled is the Action by which Self passes on each result. No event answers it.
 type SelfSampled struct {
 	// LossRatio estimates the share of the relay's recent deliveries that it skipped or altered.
 	LossRatio float64
-	HasLoss   bool
+	// IsExcessive marks a skip that leaves LossRatio above maxSelfLoss, and that is too late to belong to one allowed burst.
+	IsExcessive bool
 }
 
 func (SelfSampled) isAction() {}
@@ -82,10 +85,19 @@ func (s *Self) applyOwnTarget(now time.Time) {
 func (s *Self) addSample(now time.Time, sample *Sample) {
 	audited, counted := s.suspects[s.config.Self], Sample{loss: sample.counted.loss}
 	lostCount := max(0, sample.getLoss(classRelay)-counted.getLoss(classRelay))
+	if !s.hasRecentLoss(now) {
+		s.burstEndsBy = now.Add(scaleDuration(s.config.EpochLength, rules.AllowedLoss))
+	}
 	s.lossRatio.addEvents(now, lostCount/sample.exposure/max(1, sample.sampler.suspect.deliveries), selfLossEpochs, s.config.EpochLength)
 	s.setSampleRate(now, audited)
 	s.scheduleSuspect(now, audited)
-	s.actions = append(s.actions, SelfSampled{LossRatio: min(1, s.lossRatio.perEpoch), HasLoss: lostCount > 0})
+	s.actions = append(s.actions, SelfSampled{
+		LossRatio: min(1, s.lossRatio.perEpoch), IsExcessive: lostCount > 0 && s.lossRatio.perEpoch > maxSelfLoss && sample.openedAt.After(s.burstEndsBy),
+	})
+}
+
+func (s *Self) hasRecentLoss(now time.Time) bool {
+	return s.lossRatio.getRate(now, selfLossEpochs, s.config.EpochLength) > rules.AllowedLoss/10
 }
 
 // setSampleRate takes no sample of a relay that owes no delivery.
@@ -93,7 +105,7 @@ func (s *Self) setSampleRate(now time.Time, audited *suspect) {
 	fresh, sampleCount := &audited.samplers[freshSampler], s.config.EpochLength.Seconds()/selfSampleInterval.Seconds()
 	if !slices.ContainsFunc(s.target.GetStreams(), hasDeliveries) {
 		sampleCount = 0
-	} else if s.lossRatio.getRate(now, selfLossEpochs, s.config.EpochLength) > rules.AllowedLoss/10 {
+	} else if s.hasRecentLoss(now) {
 		sampleCount *= selfSpeedUp
 	}
 	audited.focus.sampler, audited.focus.messagesPerEpoch = fresh, sampleCount*fresh.meanCost.messages

@@ -16,7 +16,7 @@ type selfModel struct {
 	*Self
 	*auditModel
 	sampleCount int
-	// exceededAt is when the estimate first exceeded MaxSelfLoss, or never.
+	// exceededAt is when a result was first excessive, or never.
 	exceededAt time.Duration
 }
 
@@ -28,7 +28,7 @@ func (m *selfModel) Step(now time.Time, event Event) (actions []Action) {
 	for _, action := range m.Self.Step(now, event) {
 		switch action := action.(type) {
 		case SelfSampled:
-			if action.HasLoss && action.LossRatio > MaxSelfLoss {
+			if action.IsExcessive {
 				m.exceededAt = min(m.exceededAt, m.now)
 			}
 		case RunSample:
@@ -40,7 +40,7 @@ func (m *selfModel) Step(now time.Time, event Event) (actions []Action) {
 	return actions
 }
 
-// runSelf returns at end, or once the estimate has exceeded MaxSelfLoss.
+// runSelf returns at end, or at the first excessive result.
 func runSelf(streams []modelStream, relay modelRelay, end time.Duration, seed int) *selfModel {
 	positions := make([]modelPosition, len(streams))
 	for index, stream := range streams {
@@ -86,12 +86,14 @@ func TestSelfToleratesTheAllowedLossAndEveryOutage(t *testing.T) {
 	t.Parallel()
 	outages := []timeRange{{time.Minute, 5 * time.Minute}}
 	for name, relay := range map[string]modelRelay{
-		"allowed loss":   {skipRate: rules.AllowedLoss},
-		"one lost batch": {skips: []timeRange{{time.Minute, time.Minute + time.Millisecond}}},
-		"outage":         {outages: outages},
-		"stall":          {stalls: outages},
-		"lateness":       {lateRate: 0.5, lateDelay: 3 * modelDeadline},
-		"refusals":       {refusalRate: 0.5},
+		"allowed loss":    {skipRate: rules.AllowedLoss},
+		"one lost batch":  {skips: []timeRange{{time.Minute, time.Minute + time.Millisecond}}},
+		"one lost second": {skips: []timeRange{{time.Minute, time.Minute + time.Second}}},
+		"allowed burst":   {skips: []timeRange{{time.Minute, time.Minute + testEpochLength/100}}},
+		"outage":          {outages: outages},
+		"stall":           {stalls: outages},
+		"lateness":        {lateRate: 0.5, lateDelay: 3 * modelDeadline},
+		"refusals":        {refusalRate: 0.5},
 	} {
 		for seed := range 3 {
 			require.Equal(t, never, runSelf(listSlowStreams(), relay, 4*testEpochLength, seed).exceededAt, name)

@@ -40,7 +40,7 @@ type selfCheck struct {
 	measurePath  func(context.Context, *apiv1.RelayEndpoint) (float64, bool)
 
 	selfLoss, linkLoss prometheus.Gauge
-	// excessiveSkips holds a value after a skip that left the estimate above audit.MaxSelfLoss.
+	// excessiveSkips holds a value after an excessive result.
 	excessiveSkips chan struct{}
 
 	// Only run uses the fields below.
@@ -69,7 +69,7 @@ func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View) *
 }
 
 func (c *selfCheck) addSample(result audit.SelfSampled) {
-	if c.selfLoss.Set(result.LossRatio); result.HasLoss && result.LossRatio > audit.MaxSelfLoss {
+	if c.selfLoss.Set(result.LossRatio); result.IsExcessive {
 		select {
 		case c.excessiveSkips <- struct{}{}:
 		default:

@@ -197,7 +197,7 @@ func TestEachEntryForSkipsLastsTwiceAsLong(t *testing.T) {
 		r.WaitUntil("the view shows an active relay", func() bool { return r.view.GetSnapshot().Relay.GetStatus() == statusActive })
 		startedAt := time.Now()
 		r.WaitUntil("the relay enters maintenance", func() bool {
-			r.check.addSample(audit.SelfSampled{LossRatio: 0.1, HasLoss: true})
+			r.check.addSample(audit.SelfSampled{LossRatio: 0.1, IsExcessive: true})
 			return r.getStatus() == statusMaintenance
 		})
 		r.waitForEntry()
