@@ -56,7 +56,9 @@ type Gate struct {
 	// freeCount callers may still start in this round. It is 0 while isDispatching.
 	freeCount     int
 	isDispatching bool
-	refusedCount  uint64
+	// overloadedAt is when isDispatching last became true.
+	overloadedAt time.Time
+	refusedCount uint64
 }
 
 // NewGate returns a Gate without queues.
@@ -94,6 +96,9 @@ type QueueLimits struct {
 	MaxWait time.Duration
 	// IsUrgent gives the queue one turn for each of its sources, where another has one in all.
 	IsUrgent bool
+	// MaxFirstDelay, unless it is 0, bounds a retry delay, together with the age of the overload. The start of a storm makes the
+	// queue look several times slower than it is, so set it where a second refusal costs less than an idle server.
+	MaxFirstDelay time.Duration
 }
 
 // Queue is one class of a Gate's callers, in the order of arrival. The queues take turns, so none can starve another.
@@ -145,12 +150,12 @@ type retrySchedule struct{ lastRetryAt time.Time }
 
 // scheduleRetry starts when half of the waiters have left. The other half then keeps the server busy if interval is too long,
 // and the free entries take the early callers if it is too short.
-func (s *retrySchedule) scheduleRetry(interval time.Duration, waiterCount int) *BusyError {
+func (s *retrySchedule) scheduleRetry(interval time.Duration, waiterCount int, maxDelay time.Duration) *BusyError {
 	now := time.Now()
-	delay := min(max(s.lastRetryAt.Sub(now)+interval, time.Duration(waiterCount/2)*interval, minRetryDelay), MaxRetryDelay)
+	delay := min(max(s.lastRetryAt.Sub(now)+interval, time.Duration(waiterCount/2)*interval, minRetryDelay), maxDelay)
 	s.lastRetryAt = now.Add(delay)
-	if delay == MaxRetryDelay { // Equal delays would make the rest of a burst return as one.
-		delay -= rand.N(MaxRetryDelay / 2)
+	if delay == maxDelay { // Equal delays would make the rest of a burst return as one.
+		delay -= rand.N(maxDelay / 2)
 	}
 	return &BusyError{delay}
 }
@@ -222,7 +227,7 @@ func (q *Queue) addWaiterWithin(maxExpectedWait time.Duration, source Source, in
 		return nil, q.refuseLocked()
 	case state != nil && source.isLimited() && state.waiterCount*sourceShareDivisor >= freeLength:
 		g.refusedCount++
-		return nil, state.retries.scheduleRetry(q.interval*time.Duration(q.waiters.Len())/time.Duration(state.waiterCount), state.waiterCount)
+		return nil, state.retries.scheduleRetry(q.interval*time.Duration(q.waiters.Len())/time.Duration(state.waiterCount), state.waiterCount, q.getMaxDelayLocked())
 	case state == nil:
 		state = new(sourceState)
 		q.sources[source] = state
@@ -231,7 +236,7 @@ func (q *Queue) addWaiterWithin(maxExpectedWait time.Duration, source Source, in
 	added := &waiter{source: source, interrupt: interrupt, admitted: make(chan struct{}), expectedWait: q.getExpectedWaitLocked()}
 	added.element = q.waiters.PushBack(added)
 	if !g.isDispatching {
-		g.isDispatching = true
+		g.isDispatching, g.overloadedAt = true, time.Now()
 		go g.dispatchRounds()
 	}
 	return added, nil
@@ -239,7 +244,14 @@ func (q *Queue) addWaiterWithin(maxExpectedWait time.Duration, source Source, in
 
 func (q *Queue) refuseLocked() *BusyError {
 	q.gate.refusedCount++
-	return q.retries.scheduleRetry(q.interval, q.waiters.Len())
+	return q.retries.scheduleRetry(q.interval, q.waiters.Len(), q.getMaxDelayLocked())
+}
+
+func (q *Queue) getMaxDelayLocked() time.Duration {
+	if q.limits.MaxFirstDelay == 0 {
+		return MaxRetryDelay
+	}
+	return q.limits.MaxFirstDelay + min(time.Since(q.gate.overloadedAt), MaxRetryDelay-q.limits.MaxFirstDelay)
 }
 
 func (q *Queue) awaitAdmission(ctx context.Context, waiting *waiter) error {

@@ -132,7 +132,7 @@ func TestSourcesThatShareAQueueShareItsRetryRate(t *testing.T) {
 func TestCallersBeyondTheLongestDelayDoNotReturnAtOnce(t *testing.T) {
 	schedule, counts := retrySchedule{lastRetryAt: time.Now().Add(MaxRetryDelay)}, map[time.Duration]int{}
 	for range 1000 {
-		delay := schedule.scheduleRetry(time.Minute, 0).RetryDelay
+		delay := schedule.scheduleRetry(time.Minute, 0, MaxRetryDelay).RetryDelay
 		require.True(t, delay >= MaxRetryDelay/2 && delay <= MaxRetryDelay, delay)
 		counts[delay.Truncate(time.Second)]++
 	}
@@ -201,6 +201,23 @@ func TestOneSlowFirstRoundRefusesNobody(t *testing.T) {
 			}
 			time.Sleep(duration + time.Millisecond)
 			runRound()
+		}
+	})
+}
+
+func TestLongestRetryDelayGrowsWithTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, runRound := newSteppedGate(t)
+		queue := gate.NewQueue(QueueLimits{MaxLength: 100 * roundSize, MaxWait: time.Hour, MaxFirstDelay: 10 * time.Second})
+		startCallers(t.Context(), queue, 100*roundSize, getOwnSource)
+		for _, longest := range []time.Duration{20 * time.Second, 30 * time.Second} {
+			for range 10 {
+				time.Sleep(time.Second)
+				runRound()
+			}
+			var refusal *BusyError
+			require.ErrorAs(t, <-startCallers(t.Context(), queue, 10*roundSize+1, func(int) Source { return Source{} }), &refusal)
+			require.InDelta(t, longest*3/4, refusal.RetryDelay, float64(longest/4))
 		}
 	})
 }

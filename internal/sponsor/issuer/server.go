@@ -53,7 +53,7 @@ func (i *Issuer) NewServer(gate *overload.Gate) *Server {
 		issuer: i, renewals: gate.NewQueue(urgent), keyRequests: gate.NewQueue(urgent), joinRequests: gate.NewQueue(urgent),
 		keyHandshakes: gate.NewQueue(ordinary), silentHandshakes: gate.NewQueue(ordinary),
 		joinHandshakes: gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedJoins, MaxWait: datagram.MaxWait}),
-		joinDatagrams:  gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedDatagrams, MaxWait: datagram.MaxWait}),
+		joinDatagrams:  gate.NewQueue(overload.QueueLimits{MaxLength: maxQueuedDatagrams, MaxWait: datagram.MaxWait, MaxFirstDelay: datagram.MaxWait / 2}),
 	}
 	i.registerGateMetrics(gate)
 	s.Datagrams = datagram.Server{
