@@ -81,4 +81,5 @@ A standing levy up to a target needs a constant and changes every payment. Charg
 The relay's stop tracker and heartbeat file, and the node's conversion of stops. The old rules are frozen in `state/pay/legacy`, behind the interface in `state/pay`, with their traces unchanged.
 
 The publisher keeps one set of slots for each relay and stream, in place of five lists of periods (routed, former, ended, stored and reported) with their own expiry and bounds. That removed 135 lines.
-It now forgets service 144 epochs before the earliest listed outage, where it kept a relay's last 16 periods for ever. Only a restore from an older backup can tell.
+It now forgets service 144 epochs before the earliest listed outage, where it kept a relay's last 16 periods for ever, and a position that has ended after 6 epochs. Only a restore from an older backup can tell.
+With 144 epochs for both, as first written, churn of 10% an epoch would have kept 15 times the live positions (computed); now it is 1.6 times.

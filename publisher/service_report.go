@@ -13,9 +13,12 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
-// serviceRetentionEpochs is how long service is kept that precedes every listed outage. A restored ledger's outage starts at
-// the time of its backup.
-const serviceRetentionEpochs = 144
+// Service that precedes every listed outage is kept, because a restored ledger's outage starts at the time of its backup: that
+// of a position for serviceRetentionEpochs, and for endedRetentionEpochs once the position has had none.
+const (
+	serviceRetentionEpochs = 144
+	endedRetentionEpochs   = 6
+)
 
 type servicePosition struct{ relayID, streamID uint32 }
 
@@ -39,9 +42,9 @@ func (l serviceLog) addPeriod(position servicePosition, startMs, endMs int64, sl
 	}
 }
 
-func (l serviceLog) dropBefore(timeMs int64) {
+func (l serviceLog) expire(outageStartMs, epochMs int64) {
 	for position, times := range l {
-		if l[position] = times.DropBefore(timeMs); times.GetEnd() <= timeMs {
+		if l[position] = times.DropBefore(outageStartMs - serviceRetentionEpochs*epochMs); times.GetEnd() <= outageStartMs-endedRetentionEpochs*epochMs {
 			delete(l, position)
 		}
 	}
@@ -50,6 +53,9 @@ func (l serviceLog) dropBefore(timeMs int64) {
 // listRecords returns the service within outages that omitted lacks. Each position's first period precedes any second one, so
 // that a relay with many delays no other.
 func (l serviceLog) listRecords(outages timeset.Set, omitted serviceLog) (records []*apiv1.ServiceRecord) {
+	if len(outages) == 0 {
+		return nil
+	}
 	type recordKey [4]int64 // The period's index, start and end, and the relay.
 	streamIDs := map[recordKey][]uint32{}
 	for position, times := range l {
@@ -113,7 +119,7 @@ func (p *Publisher) saveService() {
 	}
 	outages := unitePeriods(status.GetUnobservedPeriods())
 	possibleOutages := outages.Union(timeset.New(status.GetTimeMs(), timeset.Forever))
-	service.dropBefore(possibleOutages[0] - serviceRetentionEpochs*p.epochLength.Milliseconds())
+	service.expire(possibleOutages[0], p.epochLength.Milliseconds())
 	// A ledger that has just returned lists its outage only after its next seal.
 	if !p.view.IsConnected() || networkTime.Sub(protocol.Timestamp(status.GetTimeMs()).Time()) >= maxStatusAge || p.state.storedUntilMs > status.GetTimeMs() {
 		outages = possibleOutages

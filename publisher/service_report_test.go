@@ -16,7 +16,9 @@ import (
 
 func TestServiceExpiresByWholePeriods(t *testing.T) {
 	service := serviceLog{{1, 7}: {100, 200, 300, 400}, {2, 7}: {100, 180}}
-	service.dropBefore(350)
+	service.expire(180+endedRetentionEpochs, 1)
+	require.Equal(t, serviceLog{{1, 7}: {100, 200, 300, 400}}, service)
+	service.expire(200+serviceRetentionEpochs, 1)
 	require.Equal(t, serviceLog{{1, 7}: {300, 400}}, service)
 }
 

@@ -110,8 +110,10 @@ func (g *grant) listRelays() []*apiv1.RelayEndpoint {
 	return route.Relays
 }
 
-func (g *grant) findRelay(id RelayID) *apiv1.RelayEndpoint {
-	for _, relay := range g.listRelays() {
+func (g *grant) findRelay(id RelayID) *apiv1.RelayEndpoint { return findEndpoint(g.listRelays(), id) }
+
+func findEndpoint(relays []*apiv1.RelayEndpoint, id RelayID) *apiv1.RelayEndpoint {
+	for _, relay := range relays {
 		if RelayID(relay.GetRelayId()) == id {
 			return relay
 		}

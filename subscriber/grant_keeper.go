@@ -191,9 +191,13 @@ func (s *Subscription) setRouteLocked(route *subscribercore.Route, previous *gra
 		s.linkErr = errors.New("no relay is assigned to the stream")
 		s.refreshGrantLocked(true)
 	}
-	s.replacedGrant = previous
+	if previous != nil {
+		s.formerRelays = append(previous.listRelays(), s.formerRelays...)
+	}
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
-	s.replacedGrant = nil
+	s.formerRelays = append([]*apiv1.RelayEndpoint(nil), slices.DeleteFunc(s.formerRelays, func(relay *apiv1.RelayEndpoint) bool {
+		return !s.core.IsFormerBackup(RelayID(relay.GetRelayId()))
+	})...)
 }
 
 // handleRoute follows the publisher's Route frame. It keeps a primary that remains until the next grant, because every subscriber

@@ -64,7 +64,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 		replaced.Close()
 		s.queue.resumed.Broadcast()
 	} else if opened.endpoint == nil {
-		opened.endpoint = s.replacedGrant.findRelay(relay)
+		opened.endpoint = findEndpoint(s.formerRelays, relay)
 	}
 	// The core closes every link before it ends, and the last event of each ends its handshake.
 	handshake, endHandshake := context.WithCancel(context.Background())

@@ -61,8 +61,8 @@ type Subscription struct {
 	timerAt      time.Time
 	grant        *grant
 	ticket       *apiv1.Ticket
-	// replacedGrant is set while the core takes the next route, and has the endpoints of the relays that leave.
-	replacedGrant *grant
+	// formerRelays has the endpoints of the relays that have left the route, and that the core may still dial.
+	formerRelays []*apiv1.RelayEndpoint
 	// series holds the tickets that the primary is shown before that of the first grant.
 	series  ticket.Series
 	renewal renewalState

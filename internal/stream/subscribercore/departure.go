@@ -9,6 +9,9 @@ import (
 // A relay that has left the route completes its live feed, and may be the only one that retains the backlog. It is in
 // Subscription.departed, and neither primary nor backup, until it has completed that feed or fails to advance the head.
 
+// maxFormerCount bounds Subscription.former. It exceeds the relays of a stream.
+const maxFormerCount = 32
+
 // departRelay keeps the relay's link if that is live. A disconnection causes an early grant, so the feed may be between two links.
 func (s *Subscription) departRelay(relay *relayState) {
 	switch {
@@ -21,7 +24,21 @@ func (s *Subscription) departRelay(relay *relayState) {
 		s.redialDepartedRelay(relay)
 	default:
 		s.closeLink(relay)
+		s.former, s.formerLeftAt = append(s.former[max(0, len(s.former)+1-maxFormerCount):], relay.id), s.now
 	}
+}
+
+// IsFormerBackup reports whether an ActionDial may yet name a relay that has left the route, and has no link.
+func (s *Subscription) IsFormerBackup(id protocol.RelayID) bool { return slices.Contains(s.former, id) }
+
+// recallFormerBackups precedes a gap. A primary may have concealed a batch until every relay that has it had left.
+func (s *Subscription) recallFormerBackups() {
+	for _, id := range s.former {
+		s.departed = append(s.departed, &relayState{id: id, isDeparted: true})
+		s.redialDepartedRelay(s.departed[len(s.departed)-1])
+		s.pollDeadline(s.now.Add(repairTimeout))
+	}
+	s.former = nil
 }
 
 // redialDepartedRelay replaces the relay's link with a feed from the head, which verifies with the current keys.
@@ -54,6 +71,7 @@ func (s *Subscription) closeDepartedLinks() {
 
 // takeRelay returns the state of a relay that joins the route.
 func (s *Subscription) takeRelay(id protocol.RelayID) *relayState {
+	s.former = slices.DeleteFunc(s.former, func(former protocol.RelayID) bool { return former == id })
 	relay := findRelay(s.departed, id)
 	if relay == nil {
 		return &relayState{id: id}
@@ -69,6 +87,9 @@ func (s *Subscription) takeRelay(id protocol.RelayID) *relayState {
 
 // maintainDeparted closes the feeds that have stopped advancing the head, and all once the primary continues from there.
 func (s *Subscription) maintainDeparted() {
+	if order := &s.order; len(s.former) > 0 && !order.isLatestPending && order.latest.GetPublishTime().After(s.formerLeftAt.Add(s.route.ClockOffset)) {
+		s.former = nil
+	}
 	for _, relay := range slices.Clone(s.departed) {
 		isReplaced := len(s.relays) > 0 && s.relays[0].link != nil && s.relays[0].link.isDelivering() && !s.order.hasMissing()
 		if len(s.relays) > 0 && s.relays[0].failureCount > 0 && findOpenRelay(s.relays) == nil {

@@ -1,6 +1,7 @@
 package subscribercore
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,20 @@ func (m *model) refuseConnections(relays []*modelRelay, duration time.Duration) 
 
 func TestDepartedRelayScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
+		"former_backup_supplies_what_the_primary_concealed": func(t *testing.T, m *model) {
+			m.subscribe(Config{})
+			m.relays[0].setBehavior(behavior{isSilent: true, deniesRepairs: true})
+			m.publishBatches(1, time.Second)
+			for _, relay := range m.relays[2:] {
+				relay.retainedAfter = m.getHead()
+			}
+			m.route.Relays = slices.Delete(slices.Clone(m.route.Relays), 1, 2)
+			m.sendRoute()
+			m.advance(time.Minute)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 1)
+			require.Nil(t, m.relays[1].connection)
+		},
 		"departed_relay_supplies_a_later_run_after_a_key_change": func(_ *testing.T, m *model) {
 			m.startDepartedBacklog()
 			m.replacePublisherKey()

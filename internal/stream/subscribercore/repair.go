@@ -136,6 +136,9 @@ func (s *Subscription) maintainRepairs() {
 	for _, relay := range s.relays {
 		exhaustedUntil = min(exhaustedUntil, relay.repair.exhaustedUntil)
 	}
+	if exhaustedUntil > s.GetHead() {
+		s.recallFormerBackups()
+	}
 	if len(s.departed) == 0 {
 		s.skipMissing(exhaustedUntil)
 	}

@@ -34,11 +34,14 @@ type Subscription struct {
 	relays    []*relayState
 	linkCount int
 	departed  []*relayState
-	start     startState
-	order     orderState
-	feeds     feedState
-	loss      lossState
-	end       endState
+	// former has the backups that left the route until formerLeftAt, while the head has not reached a frame of a later time.
+	former       []protocol.RelayID
+	formerLeftAt time.Time
+	start        startState
+	order        orderState
+	feeds        feedState
+	loss         lossState
+	end          endState
 
 	now, wakeAt time.Time
 	// heardAt is the arrival of the last frame on any link, and repairedAt that of the last repaired batch.

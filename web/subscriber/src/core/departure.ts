@@ -11,13 +11,28 @@ import { closeLink, type LinkedRelay, RelayState } from "./relays.js";
 import { RepairState, repairTimeout } from "./repair.js";
 import type { Core } from "./state.js";
 
+/** Bounds Core.former. It exceeds the relays of a stream. */
+const maxFormerCount = 32;
+
 /** Keeps the relay's link if that is live. A disconnection causes an early grant, so the feed may be between two links. */
 export function departRelay(core: Core, relay: RelayState): void {
   if (!relay.link && core.start.isFixed && (relay === core.primary || relay.detachedHead)) return redialDepartedRelay(core, relay);
-  if (!relay.hasLink() || !relay.link.isLive) return closeLink(core, relay);
+  if (!relay.hasLink() || !relay.link.isLive) {
+    core.former = [...core.former, relay.id].slice(-maxFormerCount);
+    core.formerLeftAt = core.now;
+    return closeLink(core, relay);
+  }
   core.departed.set(relay.id, relay);
   relay.mayRedial = true;
   relay.repair.restartTimers(core.now);
+}
+
+/** Precedes a gap. A primary may have concealed a batch until every relay that has it had left. */
+export function recallFormerBackups(core: Core): void {
+  for (const id of core.former.splice(0)) {
+    redialDepartedRelay(core, new RelayState(id));
+    core.pollDeadline(core.now + repairTimeout);
+  }
 }
 
 /** Replaces the relay's link with a feed from the head, which verifies with the current keys. */
@@ -47,6 +62,7 @@ export function closeDepartedLinks(core: Core): void {
 
 /** Returns the state of a relay that joins the route. */
 export function takeRelay(core: Core, id: RelayId): RelayState {
+  core.former = core.former.filter((former) => former !== id);
   const relay = core.departed.get(id);
   if (relay?.link.isClosed) {
     closeDepartedLink(core, relay);
@@ -58,6 +74,8 @@ export function takeRelay(core: Core, id: RelayId): RelayState {
 
 /** Closes the feeds that have stopped advancing the head, and all once the primary continues from there. */
 export function maintainDeparted(core: Core): void {
+  const { latest, isLatestPending } = core.order;
+  if (core.former.length > 0 && !isLatestPending && latest.publishedAtMicros > core.formerLeftAt + core.timing.clockOffset) core.former = [];
   for (const relay of core.departed.values()) {
     const primary = core.relays[0]?.link;
     const isReplaced = primary?.isDelivering && !core.order.hasMissing;

@@ -2,6 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantPast, type Time } from "../time.js";
 import { maxPendingRepairs } from "../wire/frame.js";
 import { getHigher, getLower, type Sequence } from "../wire/sequence.js";
+import { recallFormerBackups } from "./departure.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { defaultConnectTimeout } from "./link.js";
@@ -129,7 +130,9 @@ export function expireRepairs(core: Core): void {
 /** Reports the ranges that no relay can supply. For the others it asks the backups in order, then the primary, going on while one is slow. */
 export function maintainRepairs(core: Core): void {
   if (!core.start.isFixed || !core.order.hasMissing) return;
-  if (core.departed.size === 0) skipMissing(core, core.relays.map(({ repair }) => repair.exhaustedUntil).reduce(getLower, core.order.knownHead));
+  const exhaustedUntil = core.relays.map(({ repair }) => repair.exhaustedUntil).reduce(getLower, core.order.knownHead);
+  if (exhaustedUntil > core.head) recallFormerBackups(core);
+  if (core.departed.size === 0) skipMissing(core, exhaustedUntil);
   const pass = startSearch(core, hasFailedRepair);
   for (const relay of [...core.backups, core.primary]) {
     if (!core.order.hasMissing || !pass.needsRelay) return;

@@ -26,6 +26,9 @@ export class Core {
   /** The primary is first. A backup that fails moves to the end. */
   relays: RelayState[] = [];
   readonly departed = new Map<RelayId, LinkedRelay>();
+  /** The backups that left the route until formerLeftAt, while the head has not reached a frame of a later time. */
+  former: RelayId[] = [];
+  formerLeftAt = distantPast;
   start = new StartState();
   order = new OrderState();
   readonly feeds = new FeedState();

@@ -44,8 +44,8 @@ export class Driver {
   private readonly links = new Map<RelayId, RelayLink>();
   /** Has the linked relays that left the route before the service key was replaced. They accept no later ticket. */
   private readonly lastTickets = new Map<RelayId, Ticket>();
-  /** Has the endpoints of the relays that the latest route has removed. */
-  private replacedGrant: Grant | undefined;
+  /** Has the endpoints of the relays that have left the route, and that the core may still dial. */
+  private formerRelays: Grant["route"]["relays"] = [];
   private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
   /** Notified after each event. */
   private readonly changed = new Condition();
@@ -68,7 +68,7 @@ export class Driver {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),
       handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && !this.lastTickets.has(id) && link.renewTicket(ticket)),
       handleRenewal: (previous, next) => {
-        this.replacedGrant = previous;
+        this.formerRelays = [...previous.route.relays, ...this.formerRelays.filter(({ relayId }) => this.core.former.includes(relayId))];
         this.updateLastTickets(previous, next);
       },
       handleIssuerFailure: () => this.queue.restartKeyTimeout(),
@@ -278,7 +278,7 @@ export class Driver {
     const replaced = this.links.get(relayId);
     replaced?.close();
     const link: RelayLink = new RelayLink({
-      relay: grant.findRelay(relayId) ?? replaced?.config.relay ?? this.replacedGrant!.findRelay(relayId)!,
+      relay: grant.findRelay(relayId) ?? replaced?.config.relay ?? this.formerRelays.find((former) => former.relayId === relayId)!,
       grant,
       ticket: this.lastTickets.get(relayId) ?? this.keeper.getTicket(relayId),
       key: this.key,
