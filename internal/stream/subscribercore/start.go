@@ -70,7 +70,7 @@ func (s *Subscription) considerResumption(event LinkEvent) {
 	mode, header := s.config.Mode, event.Header
 	switch {
 	case event.Kind == LinkAck:
-		s.start.head, s.start.firstAckAt = header.GetHead(), GetEarliest(s.start.firstAckAt, s.now)
+		s.start.head, s.start.firstAckAt = max(header.GetHead(), s.order.knownHead), GetEarliest(s.start.firstAckAt, s.now)
 		if mode.SinceMicros == 0 || event.After <= mode.After || event.After >= header.GetHead() {
 			s.fixStart(mode.After, wire.Header{})
 		}

@@ -143,6 +143,7 @@ func TestStartScenarios(t *testing.T) {
 			m.emptyRelaysAfterRun()
 			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead() - 2}})
 			m.advance(deadline)
+			require.Equal(t, m.getHead(), m.core.GetStartHead(), "the gap belongs to the backlog")
 			require.Equal(t, []Action{{Kind: ActionGap, After: m.getHead() - 2, Until: m.getHead()}}, m.listActions(ActionGap))
 		},
 		"start_beside_empty_relays": func(t *testing.T, m *model) {

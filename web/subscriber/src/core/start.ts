@@ -68,9 +68,9 @@ export function considerRecordedEnd(core: Core, end: Header): void {
 /** Skips what a relay has skipped for sinceMicros only if its first batch proves that to be earlier. */
 function considerResumption(core: Core, after: Sequence, sinceMicros: number, event: LinkEvent): void {
   if (event.kind === LinkEventKind.Ack) {
-    core.start.head = getHead(event.header);
+    core.start.head = getHigher(getHead(event.header), core.order.knownHead);
     core.start.firstAckAt = Math.min(core.start.firstAckAt, core.now);
-    if (sinceMicros === 0 || event.after <= after || event.after >= core.start.head) fixStart(core, after, emptyHeader);
+    if (sinceMicros === 0 || event.after <= after || event.after >= getHead(event.header)) fixStart(core, after, emptyHeader);
   } else if (event.kind === LinkEventKind.Frame) {
     fixStart(core, provesEarlierThan(event.header, sinceMicros) ? getHigher(after, event.header.previous) : after, emptyHeader);
   }
