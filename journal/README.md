@@ -46,6 +46,8 @@ is the design on paper that preceded the code.
 | | [node-client-cost](node-client-cost.md) | Node's own cryptography in place of WebCrypto |
 | | [client-cost](client-cost.md) | Shared batch rounds and less memory in the client libraries, and a rejected poller |
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
+| | [idle-relay](idle-relay.md) | One thread until the relay is busy, and checks only of connections that changed |
+| | [signature-tables](signature-tables.md) | Tables of multiples for busy publisher keys, which only accept |
 | | [relay-heap-goal](relay-heap-goal.md) | A full history gets an eighth of its size as the collector's headroom |
 | | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
 | | [page-socket-limit](page-socket-limit.md) | 240 subscriptions a page, and iframes that free the sockets to a frozen relay |

@@ -1,0 +1,51 @@
+# The cost of a relay that mostly sleeps
+
+## Problem
+
+The aim was twice the third release's deliveries for each CPU-second. The cost scenarios ended after 30 s, before any periodic work, and gave each relay one thread, which
+no deployed relay has. The new ones last 480 s and give it four. They showed, in µs a delivery, on a shared machine:
+
+| Scenario | Commit | Relay | Subscriber | Publisher | Ledger | Sponsor | All |
+|---|---|---|---|---|---|---|---|
+| `delivered`, a hundredth, 420 s | befb9ec | 162 | 177 | 17 | 29 | 8 | 393 |
+| | 95a78f24 | 127 | 125 | 18 | 31 | 8 | 310 |
+| `published`, 20 s | befb9ec | 34 | 68 | 5 | 2 | 1 | 111 |
+| | 95a78f24 | 35 | 75 | 5 | 2 | 0 | 118 |
+
+At the `delivered` load every role used 55 to 70 µs for each context switch. A relay had about 13 events and 4 ticks a second, and made 136 switches. `strace` showed why.
+A batch woke the shard of its link, then that of its stream, and each woken goroutine a further thread to look for work. A tick woke all shards. The runtime's monitor thread woke for each Go timer
+and each ordinary system call, and then polled every 70 µs.
+
+## Limit
+
+One switch for each event, 85 writes of about 20 µs with cold caches, and 9 checks of a signature: 3 ms a second, or 55 µs a delivery. The relay used 7.
+
+## Options
+
+Variants of one row ran at the same time, for 60 to 75 s.
+
+| Change | Measured | Outcome |
+|---|---|---|
+| `GOMAXPROCS=1` for good | 138 to 106 µs, and 45% fewer switches | The bound for the next row |
+| One thread until the process uses a quarter of a core, or reports a queue delay | With the next three rows: 140 to 98 µs, and 74% fewer switches | Chosen |
+| The tick from a kernel timer | The monitor thread fell from 14% of the profile to 3%, with the next row | Chosen |
+| A loop needs the monitor thread after 5 ms, not 0.5 | | Chosen |
+| A link that was quiet for 250 ms is acknowledged at once | Not separated. The `Ack` can carry TCP's, and confirms up to 250 ms sooner. | Chosen |
+| Check only connections that had traffic, or whose time has come | 5.7% of the profile to 1.5% | Chosen |
+| Wake a loop by a past deadline, not an eventfd | With the [last table layout](signature-tables.md), at the `published` load: 24.0 to 22.9 µs | Chosen: it is also less code |
+| Fill one shard before the next | Not built | Connections never move, so a burst would be left on one core. It also leaves handshakes and WebSockets as they were. |
+| Longer heartbeat intervals, or fewer pings | They are 860 frames a second beside 3,270 deliveries | Rejected: both are how a subscriber notices a silent primary. |
+| Check the streams once a second | 3.5% of the profile at four times | Not built: it would delay a relay's turn to its peers. |
+| TCP keep-alives | They start after two minutes of silence, which heartbeats prevent | Nothing to gain |
+| A smaller header | Computed: 12 of a packet's 380 bytes, now that the predecessor's hash uses the two fields that were mostly empty. A write's cost hardly depends on its size. | Not built |
+
+The price of one thread is the start of a burst. From 550 to 200,000 deliveries a second on four cores, the first second's p99 was 21 ms in one run and 6 in another, against 6.5 and 7.1 with fixed threads.
+
+## Wrong guesses
+
+- That the scans of idle connections were the main waste. They were 6%, and the runtime's wake-ups 40%.
+- That each signal of the CPU timer ends a window of 10 ms. The kernel samples user time, so two signals could enclose a single handshake, and a relay at a tenth of a core never gave up its threads.
+  I noticed only because a test of the burst showed no price at all.
+- That CPU time alone shows load. A review pointed out that a relay on a saturated host gets little of it, and would have given up its share of the scheduler.
+
+I doubled `delivered.toml` after its first results, because the ledger's fixed cost was a tenth of it, against 2% at full scale. That favors the ratio, so both sizes are measured.
