@@ -6,7 +6,7 @@ import "github.com/streamjury/streamjury/internal/protocol/rules"
 // that one burst of the allowed loss rarely fails that many. journal/peer-checks.md has the ablations.
 var peerPolicy = policy{
 	logThreshold: screeningPolicy.logThreshold, minFailures: flagFailureCount, pathScore: 2, baseRate: 1600, ticketCount: flagFailureCount,
-	watchedShare: 0.0002, unwatchedShare: 0.003, backgroundShare: 0.05,
+	watchedShare: 0.0001, unwatchedShare: 0.003, backgroundShare: 0.05,
 }
 
 const (

@@ -29,6 +29,9 @@ const (
 	// loss every sample fails.
 	accusingSampleCount, estimatingSampleCount, provingSampleCount, totalLossSampleCount = 300.0, 120.0, 700.0, 40.0
 
+	// recoveryEpochs after the last sign of a total loss, the rate starts to fall with the inverse of that time.
+	recoveryEpochs = 0.125
+
 	// lowFill is the part of the budget that speed may not spend.
 	lowFill = 0.2
 	// surplusFill is the level above which the budget would soon discard its refill.
@@ -66,11 +69,12 @@ func (s *suspect) getSentinelRate(now time.Time, index int, epochLength time.Dur
 			return 0
 		}
 		return totalLossSampleCount * current.meanCost.messages
-	case s.countFailed() < 2 || !s.showsOnlyDowntime():
+	case s.countFailed() < 2 || !s.showsOnlyDowntime() || s.scores[freshSampler].steady >= confirmedScore: // One restart fails hundreds of rapid samples.
 		return s.getScoreRate(now, index, epochLength)
 	case now.Before(s.provedUntil), now.Sub(s.pathFaultsAt) < rules.WindowEpochs*epochLength && s.showsOnlyPathFaults():
 		if sampleCount = estimatingSampleCount * (1 + 4*s.budget.getFill()); s.wasMostlyDown {
-			sampleCount = totalLossSampleCount
+			// Once a total loss has ended, reports show its return sooner than samples would.
+			sampleCount = totalLossSampleCount * recoveryEpochs / max(recoveryEpochs, now.Sub(s.suspectedAt).Seconds()/epochLength.Seconds())
 		}
 	case 2*s.failedCounts[classDeclared] > s.countFailed():
 		sampleCount = provingSampleCount * (1 + s.budget.getFill())

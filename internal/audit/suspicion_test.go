@@ -165,6 +165,27 @@ func TestCleanEndsOfOpenSamplesDoNotStopAProof(t *testing.T) {
 	require.Greater(t, sentinel.getRate(audited, rapidSampler), convictionRate)
 }
 
+func TestRestartDoesNotEndAProofOfSkips(t *testing.T) {
+	sentinel := newReportedSentinel()
+	audited := sentinel.sendReports(1, 20, time.Second/4, false)
+	for range 10 {
+		sentinel.addFreshSample(audited, true)
+	}
+	rate := sentinel.getRate(audited, rapidSampler)
+	require.Positive(t, rate)
+	audited.failedCounts[classRelay], audited.failedCounts[classPath] = 10, 500
+	require.InDelta(t, rate, sentinel.getRate(audited, rapidSampler), 0)
+}
+
+func TestSamplesSlowDownOnceATotalLossHasEnded(t *testing.T) {
+	sentinel := newReportedSentinel()
+	audited := sentinel.sendReports(1, 20, time.Second/4, true)
+	audited.failedCounts[classPath], audited.wasMostlyDown, audited.pathFaultsAt = 20, true, sentinel.now
+	rate := sentinel.getRate(audited, freshSampler)
+	sentinel.now = sentinel.now.Add(testEpochLength)
+	require.InDelta(t, rate*recoveryEpochs, sentinel.getRate(audited, freshSampler), 1)
+}
+
 func TestOutageReportOfAMajorSubscriberStartsASearch(t *testing.T) {
 	for subscriberCount, startsSearch := range map[uint32]bool{20: true, 2000: false} {
 		sentinel := newReportedSentinel()
