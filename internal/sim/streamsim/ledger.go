@@ -138,8 +138,12 @@ func (w *world) restoreLedger() {
 	index, version := max(0, len(l.backups)-1-w.random.IntN(8)), l.version
 	l.view, l.backups, l.isDown = l.backups[index], l.backups[:index], false
 	l.version, l.log, w.record.restoreTimes = version+1, l.log.CloneVT(), append(w.record.restoreTimes, w.now)
+	backupGeneration := l.log.Generation
 	if !l.isClosed && w.Bug != RestoreAddsNoRun {
 		runlog.RecordRestore(l.log, protocol.NewTimestamp(w.now), maxOffline.Milliseconds())
+	}
+	if w.Bug == RestoreKeepsGeneration && !l.isClosed {
+		l.log.Generation, runlog.GetLastRun(l.log).Generation = backupGeneration, backupGeneration
 	}
 	if w.Bug == RestoreLeadsClock {
 		runlog.RecordRestore(l.log, protocol.NewTimestamp(w.now.Add(10*time.Second)), maxOffline.Milliseconds())

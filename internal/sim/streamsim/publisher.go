@@ -102,6 +102,10 @@ func (p *publisher) poll() {
 	if p.reachesLedger(p.host.side) {
 		p.host.view = p.ledger.view
 	}
+	if p.host.view.isClosed && p.Bug == NoEndAfterClosure {
+		p.exit()
+		return
+	}
 	if v := p.host.view; v.isClosed || v.keyIndex != p.keyIndex || p.core.IsSuperseded() {
 		p.endRun()
 	} else if !slices.Equal(v.relays, p.relays) {

@@ -23,11 +23,13 @@ type subscriber struct {
 	firstPosition int
 	// highestGeneration is that of any frame before the start.
 	highestGeneration wire.Generation
-	consumer          consumer
+	// provisionalGenerations has those of the frames so far, for the planted bugs.
+	provisionalGenerations map[wire.Generation]bool
+	consumer               consumer
 }
 
 func (w *world) addSubscriber() {
-	added := &subscriber{world: w, index: len(w.subscribers), firstPosition: w.random.IntN(relayCount)}
+	added := &subscriber{world: w, index: len(w.subscribers), firstPosition: w.random.IntN(relayCount), provisionalGenerations: map[wire.Generation]bool{}}
 	w.subscribers = append(w.subscribers, added)
 	mode := subscribercore.Mode{Start: subscribercore.StartNew}
 	if added.consumer.isLatest = w.isOneIn(4); added.consumer.isLatest {
@@ -119,6 +121,14 @@ func (s *subscriber) executeAction(action subscribercore.Action) {
 		})
 	case subscribercore.ActionRepair:
 		sendRequest(func(link *feed) { link.sendRepair(action.After, action.Until) })
+	case subscribercore.ActionGap:
+		if generation := wire.GetGeneration(action.Until); s.Bug == ShortProvisionalGap && action.Until == generation.GetLastSequence() && s.provisionalGenerations[generation] {
+			action.Until = generation.GetFirstSequence() - 1
+		}
+		if s.Bug == GapFromProvisionalHead && action.After == 0 && s.provisionalGenerations[wire.GetGeneration(action.Until)] {
+			action.After = s.core.GetHead()
+		}
+		fallthrough
 	default:
 		s.recordAction(action)
 	}
@@ -158,6 +168,9 @@ func (s *subscriber) verifyEvent(keys view, event *subscribercore.LinkEvent) {
 	}
 	if s.consumer.startedAt.IsZero() {
 		s.highestGeneration = max(s.highestGeneration, header.GetRun().Generation, cmp.Or(event.RecordedEnd, header).GetRun().Generation)
+	}
+	if header.IsProvisional {
+		s.provisionalGenerations[header.GetRun().Generation] = true
 	}
 	header.IsOverlapping = header.IsOverlapping && s.Bug != IgnoredOverlap
 	header.IsProvisional = header.IsProvisional && s.Bug != IgnoredProvisional
