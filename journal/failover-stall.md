@@ -45,3 +45,13 @@ The wrong guess was the new pacing of dials under overload.
 
 The dials of a backup now have their own 16 slots, and that backup hangs as soon as a handshake outlasts its slot timeout with no other accepted: 0.5 s, or longer while all of the client's
 handshakes are slow. My first version used that timeout for a primary too. But a primary's hanging counts as its loss, and a busy honest relay may queue a handshake for 2 s.
+
+With three freezes a run, the p99 is now 2.0 to 2.1 s, and befb9ec's 2.9 to 3.5 s: [benchmarks](../docs/benchmarks.md#overload-and-failover).
+
+## After a kill
+
+The p99 was 47 to 51 ms, against 16 to 40 ms at befb9ec; the medians differ by about 1 ms. In traces on an idle machine the longest stalls belong to messages that were published in the millisecond of the kill.
+They spend 5 to 50 ms until the connection closes, and the rest in the queue for a dial slot and the handshake, while 300 subscriptions of two processes dial at once. None waits at the overload gate.
+The publisher's latency budget, which raised the p99 of every delivery to 15 ms, may explain a part; that was not measured apart.
+
+One pass fewer through the event gate for each dial gained nothing (62, 81 and 98 ms, against 58, 62 and 74 ms, with three kills a run), and was not kept.

@@ -32,3 +32,5 @@ move the same cost to their idle subscriptions. With one feed, the longest stall
 
 **Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/stream/subscribercore requires the documented bound, and has
 the second as an expected failure.
+
+**A heartbeat interval for each stream** was rejected in a review by a model. It would touch the ledger, the audit's timeouts, the issuers and both subscribers, for what `LiveBackup` already offers, and the default would keep the stall.

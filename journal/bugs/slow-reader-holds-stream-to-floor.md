@@ -22,3 +22,5 @@ whether on a relay's disk or in the publisher's buffer, only raises the size of 
 what the stream can retain, and for a minute of lag. Removing it would turn the delay into lost messages.
 
 **Test.** `TestOneRelaysSlowReaderDelaysNoOtherSubscriber` in internal/stream/publishercore is an expected failure.
+
+**A setting that never slows the publisher** was rejected too, because it exists: a stream that declares its burst rate is never slowed below it.
