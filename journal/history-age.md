@@ -88,3 +88,8 @@ this cannot suffice: former members, or the lone founder of a ledger that has gr
 | The signers' key must still be active when the transfer ends | The sender chooses the end. After each change of key an honest sender's state would be fetched and discarded. |
 | Always replay from the genesis | Safe, at about 80 minutes for each month of history. It remains the fallback. |
 | A majority of the node's configured members must have signed (chosen) | The history cannot say who is a member now, and the operator can. An outdated setting costs a replay, or trusts a majority of the members that it lists. |
+
+## What stays beyond the retention
+
+`-bench DiskAtFullScale -epochs 146 -retained-epochs 12`, with a temporary patch that compacts the archive and sums its keys by table. After 48, 96 and 144 epochs it had 71.2, 76.3 and 81.3 MB. That is 0.105 MB an epoch, or **5.5 GB a year** under
+500 false flags a minute; the rest of the earlier 15 GB was not live data. The three indexes of closed cases are 97% of it, at 44 bytes for each case. The groups of earnings grow too, because relay IDs spread, but only up to one for each relay.

@@ -47,7 +47,7 @@ Runs of 4 s on an idle machine; compare within a set.
 
 ## Tables for busy signers
 
-The batch verifier now tries the table of a key that has made 256 valid signatures. Runs of 6 s, idle, alternating:
+The batch verifier now tries the table of a key that has made enough valid signatures, then 256. `verify` uses no tables, so that an error in their arithmetic shows as an invalid history. Runs of 6 s, idle, alternating:
 
 | Design | Writes/s | With one key for each client | With `GOGC=400` |
 |---|---|---|---|

@@ -27,3 +27,9 @@ What is left follows the number of lines. Summing a statement on the node would 
 
 The simulator now reads relays, streams and 240 balances at once, and creates 1,000 streams with each transaction instead of 500. Those transactions stay serial, because the plan fixes the IDs, and `stream import` keeps a file's order for
 the same reason. Between sites, 40 of them at four round trips each still take about 11 s (computed).
+
+## The first assignment
+
+While 40,000 streams were first assigned to 3,000 watching relays, a node spent 46% of its time on their updates, and most of that on copies: of each relay's endpoint for each route, and of each route again to compact it.
+Routes now share one immutable endpoint for each relay, and are compacted in place. On a shared machine, the five nodes' time from the first creation to the last view fell from 48.9 and 50.5 s to 32.6 s. The two changes were timed only together.
+The draw itself is one entry of 0.6 s, of which a quarter is the binary search of the weights.

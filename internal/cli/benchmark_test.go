@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"strings"
@@ -28,6 +29,10 @@ import (
 
 // startRelays bonds relays that do nothing but send keepalives, so that they are paid.
 func (f *fixture) startRelays(count int) []identity.PrivateKey {
+	return f.startRelaysUntil(f.t.Context(), count)
+}
+
+func (f *fixture) startRelaysUntil(ctx context.Context, count int) []identity.PrivateKey {
 	nodeKeys := make([]identity.PrivateKey, count)
 	var joins errgroup.Group
 	joins.SetLimit(256)
@@ -42,7 +47,7 @@ func (f *fixture) startRelays(count int) []identity.PrivateKey {
 			ledger, err := client.New(client.Config{Genesis: f.Genesis, Key: key})
 			go func() {
 				defer ledger.Close()
-				for ctx := f.t.Context(); ctx.Err() == nil; _ = retry.Sleep(ctx, retry.AddJitter(genesis.GetPresenceInterval(f.Genesis.Parameters)*4/5)) {
+				for ; ctx.Err() == nil; _ = retry.Sleep(ctx, retry.AddJitter(genesis.GetPresenceInterval(f.Genesis.Parameters)*4/5)) {
 					_ = ledger.KeepAlive(ctx)
 				}
 			}()
@@ -103,7 +108,9 @@ func benchmarkCommands(b *testing.B, relayCount, streamCount int) {
 	f := newFixture(b, ledgertest.Config{EpochLength: 3 * time.Second, AdjustNode: func(_ protocol.ReplicaID, config *node.Config) {
 		config.Now = func() time.Time { return *cmp.Or(stoppedAt.Load(), new(time.Now())) }
 	}})
-	nodeKeys := f.startRelays(relayCount)
+	relayContext, stopRelays := context.WithCancel(b.Context())
+	defer stopRelays()
+	nodeKeys := f.startRelaysUntil(relayContext, relayCount)
 	rows := []string{"name,pay_per_epoch,funding,relay_count"}
 	for index := range streamCount {
 		rows = append(rows, fmt.Sprintf("stream-%d,%d,20000000,%d", index, 300+100_000/(index+1), 5+index%6))
@@ -119,6 +126,7 @@ func benchmarkCommands(b *testing.B, relayCount, streamCount int) {
 		f.fileSponsorReports(relayCount)
 	}
 	stoppedAt.Store(new(time.Now()))
+	stopRelays() // At these epochs their keepalives take most of this process's time.
 
 	arguments := strings.NewReplacer("REPEATED", listPath, "SPONSOR", f.sponsor.Public().String(), "OWNER", f.AdminKey.Public().String(), "CASE", caseID)
 	for _, command := range []string{
