@@ -128,6 +128,9 @@ func (a *Archive) ListEarnings(epochs *apiv1.EpochRange, page Page, relays ...*a
 // attributeForfeits divides the relay's forfeited pay among the epochs from firstEpoch on. Held pay is released oldest
 // first, so what an ejection finds is the newest income.
 func (a *Archive) attributeForfeits(relay *apiv1.Relay, firstEpoch uint64) (map[uint64]uint64, error) {
+	if relay.ForfeitedPay == 0 {
+		return nil, nil
+	}
 	var last uint64
 	err := a.scan(encodeKey(forfeitTable, uint64(relay.Id)), encodeKey(forfeitTable, uint64(relay.Id), math.MaxUint64), descending,
 		func(key, _ []byte) (bool, error) { last = decodeNumber(key, 1); return false, nil })

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
@@ -37,17 +38,21 @@ func (h *streamHistory) GetCharge(stream *apiv1.Stream, epoch uint64) (found *ap
 	return found
 }
 
-// addReductions takes consecutive earnings of relay.
-func (s *service) addReductions(events *archive.Archive, relay *apiv1.Relay, earnings []*apiv1.Earning) error {
+// addReductions takes the same consecutive epochs of each relay in turn.
+func (s *service) addReductions(events *archive.Archive, relays []*apiv1.Relay, earnings []*apiv1.Earning) error {
 	if len(earnings) == 0 {
 		return nil
 	}
 	first, history := earnings[0].Epoch, &streamHistory{service: s, events: events}
 	earlier := &apiv1.EpochRange{FirstEpoch: max(first-min(first, figures.ReductionContextEpochs), 1, events.GetFirstRetainedEpoch()), LastEpoch: first - 1}
-	var listed []*apiv1.Earning
+	var preceding []*apiv1.Earning
 	if earlier.FirstEpoch < first {
-		listed, _, history.err = events.ListEarnings(earlier, archive.Page{Size: figures.ReductionContextEpochs}, relay)
+		preceding, _, history.err = events.ListEarnings(earlier, archive.Page{Size: figures.ReductionContextEpochs}, relays...)
 	}
-	figures.AddReductions(append(listed, earnings...), len(listed), s.getCalendar().EpochMs, history)
+	precedingCount, epochCount := len(preceding)/len(relays), len(earnings)/len(relays)
+	for index := range relays {
+		own := slices.Concat(preceding[index*precedingCount:][:precedingCount], earnings[index*epochCount:][:epochCount])
+		figures.AddReductions(own, precedingCount, s.getCalendar().EpochMs, history)
+	}
 	return history.err
 }

@@ -140,6 +140,17 @@ func (s *service) getEarningRelays(ctx context.Context, request *apiv1.ListEarni
 	return relays, err
 }
 
+func markEjection(events *archive.Archive, relay *apiv1.Relay, earnings []*apiv1.Earning, calendar figures.Calendar) error {
+	if relay.Status != apiv1.RelayStatus_RELAY_STATUS_EJECTED && relay.Status != apiv1.RelayStatus_RELAY_STATUS_WITHDRAWN {
+		return nil
+	}
+	ejections, _, err := events.ListClosedCases(protocol.RelayID(relay.Id), apiv1.Verdict_VERDICT_EJECTED, archive.Page{Size: 1})
+	if len(ejections) > 0 {
+		figures.MarkEjection(earnings, ejections[0], calendar)
+	}
+	return err
+}
+
 func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsRequest) (*apiv1.ListEarningsResponse, error) {
 	if err := s.waitForPassedEpochs(ctx, request.Epochs); err != nil {
 		return nil, err
@@ -156,15 +167,12 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 		listed, nextCursor, err := events.ListEarnings(epochs, page, relays...)
 		epochCount := len(listed) / len(relays)
 		for index := 0; index < len(relays) && err == nil; index++ {
-			own := slices.DeleteFunc(listed[index*epochCount:][:epochCount], func(earning *apiv1.Earning) bool { return earning.Epoch < joinEpochs[index] })
-			var ejections []*apiv1.Case
-			if ejections, _, err = events.ListClosedCases(protocol.RelayID(relays[index].Id), apiv1.Verdict_VERDICT_EJECTED, archive.Page{Size: 1}); len(ejections) > 0 {
-				figures.MarkEjection(own, ejections[0], calendar)
-			}
-			if err == nil && request.IncludeReductions {
-				err = s.addReductions(events, relays[index], own)
-			}
-			selected = append(selected, own...)
+			own := listed[index*epochCount:][:epochCount]
+			err = markEjection(events, relays[index], own, calendar)
+			selected = append(selected, slices.DeleteFunc(slices.Clone(own), func(earning *apiv1.Earning) bool { return earning.Epoch < joinEpochs[index] })...)
+		}
+		if err == nil && request.IncludeReductions {
+			err = s.addReductions(events, relays, listed)
 		}
 		return selected, nextCursor, err
 	})
