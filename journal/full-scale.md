@@ -7,3 +7,4 @@
    needs about 19 cores that nothing else uses, for 35 minutes, and its answer decides whether the full size is worth its cost.
 2. Do joins by datagram carry a tenth of the devices through one issuer host, at once and within 60 s? Only the cluster has the link that collapsed. And how many
    workers does the storm of dials after a publisher's loss need?
+3. Does the full size keep every promise for three epochs, and how long does an ejection take? A tenth on 14 workers missed messages under the faults, and on 18 did not, so it gets 180.
