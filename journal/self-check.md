@@ -70,3 +70,8 @@ kills, pauses, partitions and publishers' restarts for 22 epochs, caused no entr
 
 No rule changed: a node key could always start maintenance, and a dropper knows its loss. In `unlisted-auto-maintenance` a dropper at 12% leaves after every 30 s, and returns 6 s later. At a tenth of full scale all 36 were
 ejected: after a median of 162 s for skips, against 130 s for a plain dropper, and 1,228 s for path faults. The simulator's relays serve their own samples perfectly, so that its lossy honest relays still face the court.
+
+## The limit of a tenth is the ledger's
+At first each daemon read the number of relays in maintenance, after a random delay, and then entered. A fault check paused the ledger for 40 s during a loss that all shared, and 13 of 14 relays entered together: all had read 0.
+A file in the data directory said whose maintenance it was, so a crash, an empty disk or a restored ledger left a relay away for good. `SetMaintenance.is_automatic` now lets the ledger check the limit and keep that mark,
+which deleted the query, the delay and the file.

@@ -746,9 +746,11 @@ type Relay struct {
 	PreviousNodeKey []byte `protobuf:"bytes,25,opt,name=previous_node_key,json=previousNodeKey,proto3" json:"previous_node_key,omitempty"`
 	// Set in the answer to GetRelay: the parts of held_pay, oldest first. Empty while a case holds it, and from the
 	// relay's leaving until its withdrawal.
-	PayReleases   []*PayRelease `protobuf:"bytes,110,rep,name=pay_releases,json=payReleases,proto3" json:"pay_releases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PayReleases []*PayRelease `protobuf:"bytes,110,rep,name=pay_releases,json=payReleases,proto3" json:"pay_releases,omitempty"`
+	// The relay is in a maintenance that its daemon has started, and will end.
+	InAutomaticMaintenance bool `protobuf:"varint,111,opt,name=in_automatic_maintenance,json=inAutomaticMaintenance,proto3" json:"in_automatic_maintenance,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
@@ -961,6 +963,13 @@ func (x *Relay) GetPayReleases() []*PayRelease {
 		return x.PayReleases
 	}
 	return nil
+}
+
+func (x *Relay) GetInAutomaticMaintenance() bool {
+	if x != nil {
+		return x.InAutomaticMaintenance
+	}
+	return false
 }
 
 // PayRelease is income that the settlement of epoch releases, unless a case or a ledger outage delays that.
@@ -2832,7 +2841,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
 	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
 	"\vendorsement\x18\x04 \x01(\fR\vendorsement\x12%\n" +
-	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\xc2\a\n" +
+	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\xfc\a\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -2863,7 +2872,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rnext_capacity\x18\x17 \x01(\rR\fnextCapacity\x12.\n" +
 	"\x13next_capacity_epoch\x18\x18 \x01(\x04R\x11nextCapacityEpoch\x12*\n" +
 	"\x11previous_node_key\x18\x19 \x01(\fR\x0fpreviousNodeKey\x12<\n" +
-	"\fpay_releases\x18n \x03(\v2\x19.streamjury.v1.PayReleaseR\vpayReleases\":\n" +
+	"\fpay_releases\x18n \x03(\v2\x19.streamjury.v1.PayReleaseR\vpayReleases\x128\n" +
+	"\x18in_automatic_maintenance\x18o \x01(\bR\x16inAutomaticMaintenance\":\n" +
 	"\n" +
 	"PayRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +

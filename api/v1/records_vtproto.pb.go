@@ -245,6 +245,7 @@ func (m *Relay) CloneVT() *Relay {
 	r.Penalties = m.Penalties.CloneVT()
 	r.NextCapacity = m.NextCapacity
 	r.NextCapacityEpoch = m.NextCapacityEpoch
+	r.InAutomaticMaintenance = m.InAutomaticMaintenance
 	if rhs := m.OwnerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1144,6 +1145,9 @@ func (this *Relay) EqualVT(that *Relay) bool {
 				return false
 			}
 		}
+	}
+	if this.InAutomaticMaintenance != that.InAutomaticMaintenance {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2480,6 +2484,18 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InAutomaticMaintenance {
+		i--
+		if m.InAutomaticMaintenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.PayReleases) > 0 {
 		for iNdEx := len(m.PayReleases) - 1; iNdEx >= 0; iNdEx-- {
@@ -4546,6 +4562,9 @@ func (m *Relay) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.InAutomaticMaintenance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7080,6 +7099,26 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InAutomaticMaintenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InAutomaticMaintenance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

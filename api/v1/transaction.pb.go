@@ -2388,9 +2388,12 @@ func (x *UpdateRelay) GetKeepsCapacity() bool {
 
 // SetMaintenance is signed by the owner key or the node key.
 type SetMaintenance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	Enabled       bool                   `protobuf:"varint,2,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Enabled bool                   `protobuf:"varint,2,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// Marks a request of the relay's daemon. It starts only from the active status, and while the relays in maintenance are at
+	// most a tenth of the active ones. It ends only a maintenance that began so, and that no other request has repeated.
+	IsAutomatic   bool `protobuf:"varint,110,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2435,6 +2438,13 @@ func (x *SetMaintenance) GetRelayId() uint32 {
 func (x *SetMaintenance) GetEnabled() bool {
 	if x != nil {
 		return x.Enabled
+	}
+	return false
+}
+
+func (x *SetMaintenance) GetIsAutomatic() bool {
+	if x != nil {
+		return x.IsAutomatic
 	}
 	return false
 }
@@ -2766,10 +2776,11 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\rR\bcapacity\x12#\n" +
 	"\rkeeps_address\x18\x05 \x01(\bR\fkeepsAddress\x12.\n" +
 	"\x13keeps_websocket_url\x18\x06 \x01(\bR\x11keepsWebsocketUrl\x12%\n" +
-	"\x0ekeeps_capacity\x18\a \x01(\bR\rkeepsCapacity\"E\n" +
+	"\x0ekeeps_capacity\x18\a \x01(\bR\rkeepsCapacity\"h\n" +
 	"\x0eSetMaintenance\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x18\n" +
-	"\aenabled\x18\x02 \x01(\bR\aenabled\"'\n" +
+	"\aenabled\x18\x02 \x01(\bR\aenabled\x12!\n" +
+	"\fis_automatic\x18n \x01(\bR\visAutomatic\"'\n" +
 	"\n" +
 	"LeaveRelay\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\"*\n" +

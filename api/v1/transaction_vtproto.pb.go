@@ -1034,6 +1034,7 @@ func (m *SetMaintenance) CloneVT() *SetMaintenance {
 	r := new(SetMaintenance)
 	r.RelayId = m.RelayId
 	r.Enabled = m.Enabled
+	r.IsAutomatic = m.IsAutomatic
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2784,6 +2785,9 @@ func (this *SetMaintenance) EqualVT(that *SetMaintenance) bool {
 		return false
 	}
 	if this.Enabled != that.Enabled {
+		return false
+	}
+	if this.IsAutomatic != that.IsAutomatic {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5172,6 +5176,18 @@ func (m *SetMaintenance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAutomatic {
+		i--
+		if m.IsAutomatic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Enabled {
 		i--
 		if m.Enabled {
@@ -6345,6 +6361,9 @@ func (m *SetMaintenance) SizeVT() (n int) {
 	}
 	if m.Enabled {
 		n += 2
+	}
+	if m.IsAutomatic {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11651,6 +11670,26 @@ func (m *SetMaintenance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enabled = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAutomatic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAutomatic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,7 +60,7 @@ func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View) *
 			return measurePath(ctx, config.Dial, endpoint)
 		},
 		maintenance: &autoMaintenance{
-			config: config, ledger: ledger, view: ledgerView, maxDelay: interval / 2,
+			config: config, ledger: ledger, view: ledgerView,
 			isEntered: addGauge("auto_maintenance", "1 while the relay is in a maintenance that its daemon started."),
 		},
 		selfLoss: addGauge("self_loss_ratio", "Share of the recent deliveries that the relay skipped or altered, by its samples of itself."),
@@ -79,16 +79,13 @@ func (c *selfCheck) addSample(result audit.SelfSampled) {
 
 // run returns when ctx ends.
 func (c *selfCheck) run(ctx context.Context) {
-	if c.maintenance.resume() {
-		c.leaveAfterRecovery(ctx, 0, true)
-	}
 	// Nothing tests the process while it has no stream. An epoch later its allowance is whole again.
 	var skipStay time.Duration
 	var returnedAt time.Time
 	for ctx.Err() == nil {
 		if isLink := c.waitForFault(ctx); ctx.Err() != nil {
 			return
-		} else if isLink && c.maintenance.enter(ctx, "the relay's link loses packets") {
+		} else if c.maintenance.isInView() || isLink && c.maintenance.enter(ctx, "the relay's link loses packets") {
 			c.leaveAfterRecovery(ctx, 0, true)
 		} else if !isLink && c.maintenance.enter(ctx, "the relay skips messages") {
 			maxStay := maxSkipStayEpochs * c.config.getEpochLength()
@@ -106,7 +103,8 @@ func (c *selfCheck) run(ctx context.Context) {
 	}
 }
 
-// waitForFault lets a skip interrupt a test of the link.
+// waitForFault lets a skip interrupt a test of the link. It also returns when the ledger shows an automatic maintenance, as after a
+// restart of the daemon or a restore of the ledger.
 func (c *selfCheck) waitForFault(ctx context.Context) (isLink bool) {
 	linkContext, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
@@ -120,13 +118,20 @@ func (c *selfCheck) waitForFault(ctx context.Context) (isLink bool) {
 			c.config.Logger.Warn("the relay cannot watch its link for packet loss", "error", err)
 		}
 	})
-	select {
-	case <-linkFault:
-		return true
-	case <-c.excessiveSkips:
-	case <-ctx.Done():
+	for ticks := time.Tick(c.interval); ; {
+		select {
+		case <-linkFault:
+			return true
+		case <-ticks:
+			if c.maintenance.isInView() {
+				return true
+			}
+		case <-c.excessiveSkips:
+			return false
+		case <-ctx.Done():
+			return false
+		}
 	}
-	return false
 }
 
 func (c *selfCheck) waitForLinkFault(ctx context.Context) (err error) {

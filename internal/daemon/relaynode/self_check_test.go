@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,14 +104,12 @@ func (r *checkedRelay) getStatus() apiv1.RelayStatus {
 }
 
 func (r *checkedRelay) waitForEntry() {
-	r.WaitUntil("the daemon has recorded its entry", func() bool { return (&autoMaintenance{config: r.config}).resume() })
+	r.WaitUntil("the daemon has entered", func() bool { return testutil.ToFloat64(r.check.maintenance.isEntered) == 1 })
 	require.Equal(r.t, statusMaintenance, r.getStatus())
-	require.InDelta(r.t, 1, testutil.ToFloat64(r.check.maintenance.isEntered), 0)
 }
 
 func (r *checkedRelay) waitForRelease() {
-	r.WaitUntil("the daemon is done with the maintenance", func() bool { return !(&autoMaintenance{config: r.config}).resume() })
-	require.Zero(r.t, testutil.ToFloat64(r.check.maintenance.isEntered))
+	r.WaitUntil("the daemon is done with the maintenance", func() bool { return testutil.ToFloat64(r.check.maintenance.isEntered) == 0 })
 }
 
 // requireStatusAfterTests lets the daemon complete several tests of its link.
@@ -129,12 +125,14 @@ func (r *checkedRelay) setMaintenance(index int, isEnabled bool) {
 	r.Submit(r.relays[index].OwnerKey, transaction.NewBody(&apiv1.SetMaintenance{RelayId: uint32(r.relays[index].ID), Enabled: isEnabled}))
 }
 
-func TestLossyLinkEntersMaintenanceUntilItRecoversEvenAcrossARestart(t *testing.T) {
+func TestLossyLinkEntersMaintenanceUntilItRecoversEvenAcrossARestartOnAnEmptyDisk(t *testing.T) {
 	r := startCheckedRelay(t)
 	r.firstLossyID.Store(1)
 	r.waitForEntry()
 	r.stop()
+	r.config.DataDirectory = t.TempDir()
 	r.startCheck()
+	r.waitForEntry()
 	r.requireStatusAfterTests(statusMaintenance)
 	require.InDelta(t, 0.1, testutil.ToFloat64(r.check.linkLoss), 0)
 	r.firstLossyID.Store(noRelay)
@@ -205,16 +203,6 @@ func TestEachEntryForSkipsLastsTwiceAsLong(t *testing.T) {
 		require.Equal(t, statusActive, r.getStatus())
 		require.Greater(t, time.Since(startedAt), minStay)
 	}
-}
-
-func TestVersion1MarkerOpens(t *testing.T) {
-	maintenance := autoMaintenance{config: Config{DataDirectory: t.TempDir()}}
-	path := filepath.Join(maintenance.config.DataDirectory, "auto-maintenance")
-	require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
-	require.False(t, maintenance.resume())
-	require.NoError(t, os.WriteFile(path, []byte("4711"), 0o600))
-	require.True(t, maintenance.resume())
-	require.EqualValues(t, 4711, maintenance.changeCount)
 }
 
 func TestTriggerRepeatsACleanTestRarelyUnlessTheLossRises(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
+// automaticMaintenanceDivisor keeps a fault that many relays share from taking over a tenth of them off their streams.
+const automaticMaintenanceDivisor = 10
+
 func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMaintenance) error {
 	r := s.relaysByNodeKey[signer]
 	if r == nil || r.Record.Id != request.GetRelayId() {
@@ -16,6 +19,14 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 	}
 	if err := s.getCourtRules().checkMaintenance(r, request.Enabled); err != nil {
 		return err
+	}
+	if request.IsAutomatic {
+		if err := s.checkAutomaticMaintenance(r, request.Enabled); err != nil {
+			return err
+		}
+	}
+	if isAutomatic := request.IsAutomatic && request.Enabled; isAutomatic != r.Record.InAutomaticMaintenance {
+		defer s.mutateRelay(r, func() { r.Record.InAutomaticMaintenance = isAutomatic })
 	}
 	switch {
 	case request.Enabled == (r.Record.Status == statusMaintenance):
@@ -29,6 +40,18 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 			r.ResumeRound = 0
 		}
 		s.pauseRelay(r, statusMaintenance)
+	}
+	return nil
+}
+
+func (s *State) checkAutomaticMaintenance(r *relay, isEnabled bool) error {
+	switch limit := s.totals.activeRelayCount / automaticMaintenanceDivisor; {
+	case !isEnabled && !r.Record.InAutomaticMaintenance:
+		return transaction.Reject(transaction.WrongState, "relay %d is not in an automatic maintenance", r.Record.Id)
+	case isEnabled && r.Record.Status != statusActive:
+		return rejectStatus(r)
+	case isEnabled && s.totals.maintenanceRelayCount > limit:
+		return transaction.Reject(transaction.LimitExceeded, "%d relays are in maintenance, expected at most %d", s.totals.maintenanceRelayCount, limit)
 	}
 	return nil
 }

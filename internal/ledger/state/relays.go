@@ -72,6 +72,7 @@ func (s *State) mutateRelayAt(timeMs int64, r *relay, mutate func()) {
 	s.pay.BeginStatusChange(r.RelayState, timeMs)
 	poolIndex := s.unindexRelay(r)
 	mutate()
+	r.Record.InAutomaticMaintenance = r.Record.InAutomaticMaintenance && r.Record.Status == statusMaintenance
 	s.indexRelay(r, poolIndex)
 	s.noteServiceChange(r, s.pay.EndStatusChange(r.RelayState, timeMs))
 	if s.isAssignable(r) && (!wasAssignable || r.Record.Stake > previousStake) {
@@ -139,6 +140,9 @@ func (s *State) countRelay(r *relay, sign int) {
 	}
 	if r.Record.Status == statusActive {
 		t.activeRelayCount += uint32(sign)
+	}
+	if r.Record.Status == statusMaintenance {
+		t.maintenanceRelayCount += uint32(sign)
 	}
 	if r.countsAsAbsent() {
 		t.absentRelayCount += uint32(sign)

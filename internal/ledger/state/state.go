@@ -72,16 +72,17 @@ type State struct {
 
 // totals are maintained incrementally, so that no round scans the relays or the streams.
 type totals struct {
-	activeRelayCount   uint32
-	absentRelayCount   uint32
-	memberStake        uint64
-	absentStake        uint64
-	stakedRelayCount   int
-	liveStreamCount    int
-	openStreamCount    uint32
-	positionCount      uint64
-	positionPay        uint64 // Sum of positionLoad.pay over all positions, vacant ones included.
-	deliveriesPerEpoch uint64
+	activeRelayCount      uint32
+	maintenanceRelayCount uint32
+	absentRelayCount      uint32
+	memberStake           uint64
+	absentStake           uint64
+	stakedRelayCount      int
+	liveStreamCount       int
+	openStreamCount       uint32
+	positionCount         uint64
+	positionPay           uint64 // Sum of positionLoad.pay over all positions, vacant ones included.
+	deliveriesPerEpoch    uint64
 	// sentinelDeliveries is the part of deliveriesPerEpoch whose sponsors run a sentinel.
 	sentinelDeliveries uint64
 }
