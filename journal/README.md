@@ -75,6 +75,8 @@ is the design on paper that preceded the code.
 | | [overload-gate](overload-gate.md) | Work starts only as fast as it finishes, and waiting is cheaper than a refusal |
 | | [revocation](revocation.md) | Ending one account's access through the public ledger |
 | | [join-cost](join-cost.md) | One signature and seven packets for a join |
+| | [join-datagrams](join-datagrams.md) | A join is two round trips of datagrams; a silent counter keeps its role |
+| | [service-levels](service-levels.md) | `sponsor sla` sums the sweep's samples, which no suspicion selects |
 | | [shared-quotas](shared-quotas.md) | Sponsors divide a relay by pay and demand, and the ledger's excuse goes |
 | | [stateless-issuers](stateless-issuers.md) | Any issuer signs, one counts, and a quota limits liability |
 | | [free-accounts](free-accounts.md) | Caps on the accounts that set the audit's weights, and what no cap prevents |

@@ -42,6 +42,4 @@ The last four together took a join from 570 to 457 µs, in one run each.
 - That the chain's secret could depend on the key and slot alone. A renewal under the same token then showed the relay an unchanged `next_hash`, which no auditor's has. It now depends on the expiry.
 - That four issuers scaled badly. A device costs the same machine 3.5 to 7 ms, so 28 cores cannot load them. `--until grant` can.
 
-## Not solved
-
-On a saturated link an issuer's status calls time out too. In one full-scale run a second issuer therefore counted for 52 s, and the grants that it took stayed uncounted until their renewal.
+[join-datagrams](join-datagrams.md) continues this.

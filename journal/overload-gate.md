@@ -13,7 +13,7 @@ ledger nodes had the same gap before their TLS handshakes.
 
 - **Rounds, not slots.** The gate admits 16 callers, and then waits for a pipe, which the runtime polls in line with the sockets. So the next round starts when the earlier work has run.
 - **Waiting, not refusing.** A queued Go client gets a three-byte notice before the ServerHello, and extends its timeout. Only a caller past the queue gets a retry delay, from a
-  schedule at [1.5 times the measured rate](join-cost.md). A caller that cannot read notices waits for 2 s at most.
+  schedule at the measured rate, which starts when half of the queue has left. At 1.5 times that rate and after 1 s, each caller of a storm was refused 1.7 times; now once. A caller that cannot read notices waits for 2 s at most.
 - **Turns, not priorities.** The queues alternate. Those of requests and renewals get a turn for each source, so begun work ends first, and one source's flood gets half of the turns at most.
 - **Clients** obey a delay for the whole sponsor, send one request at a time to an issuer that is not answering, and have a budget for those.
 

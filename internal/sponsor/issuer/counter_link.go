@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxQueuedEvents takes about 20 MB, and covers a change of the counter at 10,000 grants a second.
-	maxQueuedEvents = 1 << 16
+	// maxQueuedEvents takes about 80 MB. Half of it covers one timeout of the counter at 20,000 grants a second.
+	maxQueuedEvents = 1 << 18
 	// maxSentEvents and maxSentStreams keep a request below maxRequestBytes, and its answer below a client's limit.
 	maxSentEvents  = 600
 	maxSentStreams = 500
