@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,8 +40,8 @@ func newStubResponse(transportName string, padding int) *apiv1.IssueTicketsRespo
 	return &apiv1.IssueTicketsResponse{Results: []*apiv1.TicketResult{{ErrorMessage: transportName, Grant: &apiv1.Grant{NetworkId: make([]byte, padding)}}}}
 }
 
-func (*stubIssuer) IssueTickets(context.Context, *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
-	return newStubResponse("tls", 0), nil
+func (*stubIssuer) IssueTickets(_ context.Context, request *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
+	return &apiv1.IssueTicketsResponse{Results: slices.Repeat(newStubResponse("tls", 0).Results, len(request.GetRequests()))}, nil
 }
 
 func (s *stubIssuer) Accept() (net.Conn, error) {
@@ -131,7 +132,7 @@ func TestTLSFollowsEveryFailureOfADatagram(t *testing.T) {
 					startedAt := time.Now()
 					transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", string(make([]byte, c.tokenSize)))
 					require.NoError(t, err)
-					require.Equal(t, expected, outcome{transportName, time.Since(startedAt)})
+					require.Equal(t, expected, outcome{transportName, time.Since(startedAt) - batchDelay})
 					time.Sleep(time.Minute)
 				}
 			})
@@ -153,8 +154,26 @@ func TestIssuerThatIsSilentOnBothTransportsCostsOneTimeout(t *testing.T) {
 			startedAt := time.Now()
 			_, err := issuer.requestTicket(t.Context(), pool, address, "")
 			require.ErrorIs(t, err, context.DeadlineExceeded)
-			require.Equal(t, requestTimeout, time.Since(startedAt))
+			require.Equal(t, batchDelay+requestTimeout, time.Since(startedAt))
 		}
+	})
+}
+
+func TestWatchlistIsOneRequestByTLS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer := startStubIssuer(t, identity.PrivateKey{}, func(*datagramtest.Packet) (time.Duration, bool) { return 0, true })
+		pool := NewPool(issuer.dial)
+		defer pool.Close()
+		var subscriptions sync.WaitGroup
+		for range 3 {
+			subscriptions.Go(func() {
+				transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+				assert.NoError(t, err)
+				assert.Equal(t, "tls", transportName)
+			})
+			time.Sleep(batchDelay / 4)
+		}
+		subscriptions.Wait()
 	})
 }
 
@@ -196,7 +215,7 @@ func TestSlowPathWithoutDatagramsJoinsSoonAfterASilentIssuer(t *testing.T) {
 			_, err := issuer.requestTicket(t.Context(), pool, fmt.Sprint("issuer:", index), "")
 			require.Equal(t, index == 3, err == nil, err)
 		}
-		require.Equal(t, 3*requestTimeout+2*time.Second, time.Since(startedAt))
+		require.Equal(t, 4*batchDelay+3*requestTimeout+2*time.Second, time.Since(startedAt))
 	})
 }
 

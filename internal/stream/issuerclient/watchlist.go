@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,6 +19,8 @@ const (
 	MaxTicketsPerRequest = 128
 	// maxWatchlistBytes is below an issuer's limit for one request.
 	maxWatchlistBytes = 100 << 10
+	// batchDelay lets the subscriptions of a watchlist join its first request, which would otherwise go alone by datagram.
+	batchDelay = time.Millisecond
 )
 
 // ticketBatcher has one IssueTickets call in flight to an issuer. The requests that arrive meanwhile form the next ones.
@@ -44,7 +47,7 @@ func (p *Pool) requestTicket(ctx context.Context, issuer Issuer, request *apiv1.
 	batcher.mutex.Lock()
 	if batcher.waiting = append(batcher.waiting, call); !batcher.isSending {
 		batcher.isSending = true
-		go p.sendBatches(issuer, batcher)
+		time.AfterFunc(batchDelay, func() { p.sendBatches(issuer, batcher) })
 	}
 	batcher.mutex.Unlock()
 	select {
