@@ -28,7 +28,7 @@ Each stream has a rate, an audience and a run.
 | 150 | 300 | 242,512 B | 275,009 B | 13.4% |
 | 150 | 52,560, a year: 157,830 relay IDs and 1,052,200 stream IDs | 242,512 B | 287,227 B | 18.4% |
 
-The year takes 14 minutes with `-churn-relays 150 -churn-epochs 52560`. Those two rows had one publisher key.
+The year takes 14 minutes with `-churn-relays 150 -churn-epochs 52560`. Those two rows had one publisher key. With a key for each stream and the present code, that year goes from 291,512 to 345,424 B, **18.5%**. The test process's heap, which is tiny, goes from 4.9 to 6.1 MiB.
 
 A year of 6,000 relays would take 16 hours. `-churn-relays 6000 -churn-epochs 400 -churn-skipped-epochs 52160` instead ends at a year's IDs, after eight replacements of everything, with a key for each stream:
 the snapshot grows from 11,955,911 to 14,006,122 B, **17.1%**, and the process's heap from 100.7 to 120.4 MiB, 19.6%. That run omits one byte in each number of an epoch or a round.

@@ -23,6 +23,10 @@ A statement's period is divided into parts of two pages.
 | `sponsor statement` | 1,920,000 | 4.3 | 2.4 |
 | `sponsor statement --by-stream` | 40,000 | 2.9 | 1.6 |
 
+The reasons for lower pay, which were added just afterwards, read two earlier epochs for each relay by itself, and took a day's 864,000 lines to 14 s. They now read them once for the call: 4.0 s, and 0.26 s for one epoch.
+The benchmark's own 6,000 relays had also kept sending keepalives in its process, which doubled a statement's time; they now stop first. The table above still includes them.
+A day's statement then takes 4.0 to 5.8 s at a load of over 100, against 3.9 to 4.4 s earlier on a quieter machine. So no gain is shown for the full listing on loopback, where formatting its 5.8 million lines is the limit. By stream it takes 1.8 s, against 3.5 s.
+
 What is left follows the number of lines. Summing a statement on the node would hold one query for the whole period, beyond its timeout for a month.
 
 The simulator now reads relays, streams and 240 balances at once, and creates 1,000 streams with each transaction instead of 500. Those transactions stay serial, because the plan fixes the IDs, and `stream import` keeps a file's order for
