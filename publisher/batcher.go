@@ -37,6 +37,13 @@ func (b *batcher) addStream(now time.Time, opened *stream) (isListed bool) {
 	return isListed
 }
 
+func (b *batcher) shortenHold(now time.Time, held *stream) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.cadence.ShortenHold(held)
+	b.setTimerLocked(now)
+}
+
 func (b *batcher) setTimerLocked(now time.Time) {
 	if roundAt, isScheduled := b.cadence.GetRoundTime(); isScheduled && (!b.isTimerSet || roundAt.Before(b.timerAt)) {
 		b.timerAt, b.isTimerSet = roundAt, true

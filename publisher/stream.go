@@ -168,6 +168,10 @@ func (s *stream) publishMessage(ctx context.Context, message wire.Message) (sequ
 		}
 		if sequence, err = s.core.PublishMessage(now, message); err == nil {
 			s.rate.recordMessage()
+			if s.hold.RecordMessage(now, message.GetSize()) {
+				s.awaitsRound = true
+				s.publisher.batcher.shortenHold(now, s)
+			}
 		} else {
 			s.endHoldLocked(now, (*link).wakeWriter) // The held batches may be what fills the buffer.
 		}

@@ -125,5 +125,5 @@ func (g *gateway) startServer(ctx context.Context) (options []nats.Option, stop 
 		stop()
 		return nil, nil, context.Cause(ctx)
 	}
-	return []nats.Option{nats.InProcessServer(embedded), nats.Token(ownToken)}, stop, nil
+	return []nats.Option{nats.InProcessServer(bufferedServer{embedded}), nats.Token(ownToken)}, stop, nil
 }

@@ -1,13 +1,16 @@
 package publishercore
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // DefaultBatchInterval keeps the p99 delay within 2 ms of sending each message alone (journal/client-cost.md).
 const DefaultBatchInterval = 1500 * time.Microsecond
 
 // Cadence times the rounds in which a publisher seals the open batches of its streams, and sends those that are due. They
 // then share one write to each relay. T identifies a stream.
-type Cadence[T any] struct {
+type Cadence[T comparable] struct {
 	// Interval is the least time between two rounds.
 	Interval time.Duration
 	// nextAt is the earliest time of the next round.
@@ -37,6 +40,12 @@ func (c *Cadence[T]) AddBatch(now time.Time, stream T, isHeld bool) (isListed bo
 // AddHold lists a stream in the last round until sendAt.
 func (c *Cadence[T]) AddHold(stream T, sendAt time.Time) {
 	c.held = append(c.held, heldStream[T]{stream, sendAt})
+}
+
+// ShortenHold moves a held stream to the next round.
+func (c *Cadence[T]) ShortenHold(stream T) {
+	c.held = slices.DeleteFunc(c.held, func(held heldStream[T]) bool { return held.stream == stream })
+	c.opened, c.isUrgent = append(c.opened, stream), true
 }
 
 // GetRoundTime returns when TakeRound is due. For an idle publisher that time has passed.

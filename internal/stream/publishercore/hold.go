@@ -27,6 +27,7 @@ type HoldPolicy struct {
 	// sealAt is when a round would seal the open batch, if the stream caused one.
 	sealAt    time.Time
 	isHolding bool
+	heldSize  int
 	// periodEnd is that of the last hold, or of the one that the stream would have had. The estimate thus does not depend
 	// on the choices that it causes.
 	periodEnd time.Time
@@ -44,8 +45,19 @@ func (p *HoldPolicy) RecordBatch(now time.Time) (sendAt time.Time, startsHold bo
 	if now.Sub(p.periodEnd) >= wire.BurstInterval {
 		p.savedShare = 0
 	}
+	p.heldSize = 0
 	p.periodEnd, p.isHolding = now.Add(p.Budget), p.savedShare >= minSavedShare && p.Deadline >= minDeadlineRatio*p.Budget
 	return p.periodEnd, p.isHolding
+}
+
+// RecordMessage takes the size of each message. A hold ends early at the size of a full batch: a longer write saves little, and its
+// last message waits for all the others at each step of a consumer. The driver then calls Cadence.ShortenHold.
+func (p *HoldPolicy) RecordMessage(now time.Time, size int) (fillsHold bool) {
+	if p.heldSize += size; !p.isHolding || p.heldSize < wire.MaxBatchSize || !now.Before(p.periodEnd) {
+		return false
+	}
+	p.periodEnd = now
+	return true
 }
 
 // IsHolding reports whether a hold has started and not ended.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/stretchr/testify/require"
 )
 
@@ -15,7 +16,11 @@ type holdResult struct {
 }
 
 // runHolds drives a Cadence and one stream's HoldPolicy as the publisher does, for messages after each of gaps.
-func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result holdResult) {
+func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) holdResult {
+	return runHoldsWithSize(t, policy, gaps, 1)
+}
+
+func runHoldsWithSize(t *testing.T, policy HoldPolicy, gaps []time.Duration, messageSize int) (result holdResult) {
 	cadence, now, isOpen := Cadence[int]{Interval: DefaultBatchInterval}, time.Unix(1, 0), false
 	var unsent []time.Time
 	var isListed bool
@@ -37,6 +42,10 @@ func runHolds(t *testing.T, policy HoldPolicy, gaps []time.Duration) (result hol
 	}
 	for _, gap := range gaps {
 		runRoundsUntil(now.Add(gap))
+		if policy.RecordMessage(now, messageSize) {
+			cadence.ShortenHold(0)
+			isOpen, isListed = true, true
+		}
 		if unsent = append(unsent, now); isOpen && (isListed || !policy.IsBatchDue(now)) {
 			continue
 		}
@@ -79,4 +88,12 @@ func TestStreamWaitsOnlyWhereThatSavesWrites(t *testing.T) {
 	require.Zero(t, runHolds(t, defaultHoldPolicy, append(newPoissonGaps(1000), time.Second)).lastDelay, "the first message after a pause")
 	shortDeadline := HoldPolicy{Budget: 50 * time.Millisecond, Deadline: 100 * time.Millisecond}
 	require.LessOrEqual(t, runHolds(t, shortDeadline, newPoissonGaps(1000)).maxDelay, DefaultBatchInterval, "a short deadline")
+}
+
+func TestHoldEndsOnceItIsFull(t *testing.T) {
+	const messageSize = 400
+	gaps := newPoissonGaps(20_000)
+	result := runHoldsWithSize(t, defaultHoldPolicy, gaps, messageSize)
+	require.InDelta(t, wire.MaxBatchSize, len(gaps)*messageSize/result.writeCount, 20_000*messageSize*DefaultBatchInterval.Seconds())
+	require.LessOrEqual(t, result.maxDelay, DefaultLatencyBudget)
 }
