@@ -34,6 +34,9 @@ type publisher struct {
 	keyIndex int
 	relays   []protocol.RelayID
 	links    [relayCount]*connection
+	// isHolding moves the writes of the present event to heldRelays.
+	isHolding  bool
+	heldRelays []protocol.RelayID
 	// pending has the messages whose confirmation is undecided.
 	pending                    []*message
 	needsLedger, isLedgerInUse bool
@@ -137,9 +140,23 @@ func (p *publisher) publishMessage() {
 		if sequence, err := p.core.Publish(p.now, "", nil); err == nil {
 			p.trace("run %d publishes %s", p.id, formatSequence(sequence))
 			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now})
-			p.core.RequestConfirmation(p.now)
+			if p.LatencyBudget == 0 {
+				p.core.RequestConfirmation(p.now)
+				return
+			}
+			p.core.HandleRound(p.now)
+			p.isHolding = true
+			p.scheduleTask(p.now.Add(p.drawDuration(p.LatencyBudget)), func() { p.applyEvent(p.endHold) })
 		}
 	})
+}
+
+func (p *publisher) endHold() {
+	p.core.RequestConfirmation(p.now)
+	for _, id := range p.heldRelays {
+		p.writeFrames(id)
+	}
+	p.heldRelays = nil
 }
 
 func (p *publisher) applyEvent(event func()) {
@@ -151,6 +168,9 @@ func (p *publisher) applyEvent(event func()) {
 		p.needsLedger = p.needsLedger || actions.NeedsLedger
 		for _, warning := range actions.Warnings {
 			p.trace("run %d: %v", p.id, warning)
+		}
+		if p.isHolding {
+			p.heldRelays, p.isHolding, actions.Writable = append(p.heldRelays, actions.Writable...), false, nil
 		}
 		if len(actions.Writable) == 0 {
 			break

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +32,11 @@ func TestMain(m *testing.M) {
 }
 
 func TestHistoriesKeepThePromise(t *testing.T) {
+	variants := map[string]streamsim.Options{}
 	for name, profile := range profiles {
+		variants[name], variants["held-"+name] = streamsim.Options{Profile: profile}, streamsim.Options{Profile: profile, LatencyBudget: 100 * time.Millisecond}
+	}
+	for name, variant := range variants {
 		t.Run(name, func(t *testing.T) {
 			var total streamsim.Result
 			var failures []error
@@ -40,8 +45,8 @@ func TestHistoriesKeepThePromise(t *testing.T) {
 			for worker := range runtime.GOMAXPROCS(0) {
 				workers.Go(func() {
 					for index := worker; index < *seedCount; index += runtime.GOMAXPROCS(0) {
-						options := streamsim.Options{Seed: *firstSeed + uint64(index), Profile: profile}
-						if *isTraced {
+						options := variant
+						if options.Seed = *firstSeed + uint64(index); *isTraced {
 							options.Trace = os.Stdout
 						}
 						result, err := streamsim.Run(options)

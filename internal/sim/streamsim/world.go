@@ -50,6 +50,8 @@ type Options struct {
 	Bug     Bug
 	// Trace, unless nil, receives the history's events.
 	Trace io.Writer
+	// LatencyBudget, unless 0, makes publishers hold the writes of each message for up to that long.
+	LatencyBudget time.Duration
 }
 
 // Result counts what a history has exercised.
