@@ -47,10 +47,9 @@ func TestCounterBehindASaturatedLinkKeepsItsRoleAndGetsEveryGrant(t *testing.T) 
 					next.ServeHTTP(writer, request)
 					return
 				}
-				if request.URL.Path != apiv1connect.IssuerServiceGetIssuerStatusProcedure {
-					panic(http.ErrAbortHandler)
+				if request.URL.Path != apiv1connect.IssuerServiceGetIssuerStatusProcedure || lostStatusCount.Add(1) == 2 {
+					panic(http.ErrAbortHandler) // A saturated link also breaks connections.
 				}
-				lostStatusCount.Add(1)
 				_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)) // It saves the wait.
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -105,7 +106,7 @@ func (e *election) keepsSilentCounter(isSilent bool, queuedEventCount int, timeo
 }
 
 // findCounter returns the empty address for this issuer. One that is not among addresses comes last. silentAddresses has those
-// before the result that have timed out or are overloaded.
+// before the result whose error is a silence.
 func (i *Issuer) findCounter(ctx context.Context, addresses []string) (_ string, silentAddresses []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -135,11 +136,20 @@ func (i *Issuer) findCounter(ctx context.Context, addresses []string) (_ string,
 			return addresses[index], silentAddresses
 		case result.err == nil:
 			firstIndex = min(firstIndex, index)
-		case connect.CodeOf(result.err) == connect.CodeDeadlineExceeded || overload.FindRefusal(result.err) != nil:
+		case isSilence(result.err):
 			silentAddresses = append(silentAddresses, addresses[index])
 		}
 	}
 	return addresses[firstIndex], silentAddresses
+}
+
+// isSilence reports whether an overload can explain err. It breaks connections too, and the next dial shows whether the process has stopped.
+func isSilence(err error) bool {
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded || overload.FindRefusal(err) != nil {
+		return true
+	}
+	operation, isNetwork := errors.AsType[*net.OpError](err)
+	return !connect.IsWireError(err) && !errors.Is(err, issuerclient.ErrUntrusted) && (!isNetwork || operation.Op != "dial")
 }
 
 // callCounter calls serve if this issuer counts. Otherwise it adds 1 to hopCount, which is a field of request, and sends that to the counter.

@@ -160,6 +160,7 @@ func (c *issuerConnection) dialSocket(ctx context.Context, dial transport.DialFu
 	socket, err := transport.ResolveDial(dial)(dialContext, "tcp", address)
 	if err != nil && dialContext.Err() != nil {
 		<-ctx.Done() // The attempt takes as long as any other.
+		return nil, fmt.Errorf("no connection to %s: %w", address, context.Cause(ctx))
 	}
 	return socket, err
 }
