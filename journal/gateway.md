@@ -68,6 +68,24 @@ It also skipped a stream that had closed while it was down, because the listing 
 - **What remains,** in a profile: signature checks 35%, socket reads 12%, the forwarding goroutine 11%, the embedded server 10%, garbage collection 8%. Of the 530 bytes that forwarding
   allocates for a message, nine tenths are in the NATS client and server. Checking signatures in batches across streams is the next gain.
 
+## The added delay
+
+The gateway added 1.4 to 2.6 ms at p99, against a target of 2. The guess was the garbage collector, which ran every second. These are runs of 8 or 10 s on idle hosts, after publishers began to
+[hold their writes](latency-budget.md):
+
+| Variant | Added at p50, ms | Added at p99, ms |
+|---|---|---|
+| As it was, on 16 cores | 1.2; 1.9; 1.3 | 1.3; 1.9; 1.3 |
+| A send buffer toward the embedded server | 1.1; 1.7; 1.2 | 1.2; 2.1; 1.7 |
+| That, without garbage collection, on 32 cores | 1.4; 1.3; 1.3 | 1.3; 2.2; 1.7 |
+| As it was, on another host's 32 cores; 8 runs | 1.2 to 1.5 | 1.8 to 2.4; 3 under 2 |
+| **The buffer, and holds that end after 24 KiB,** alternating with those | 1.0 to 1.1 | 1.3 to 1.8 |
+
+So the collector is not the cause. The messages of a clump pass one by one through the gateway's formatting and the server's routing, at 2 to 3 µs each, and then the client's parsing of the headers. The
+hottest stream's hold had 400 messages, and a stall of any process makes a clump too. On a `net.Pipe` the first two steps could not even overlap. The buffer alone gained 0.1 ms at p50 and nothing clear at p99; the limit was not run alone.
+
+The prototype ended a hold with the first batch that opened beyond 24 KiB, so at about 33 KiB on that stream (computed). The final code ends it in the round after 32 KiB, which saves a signature, and was not timed on an idle host.
+
 ## Known costs
 
 - Replay is pipelined, and at first relied on JetStream's message IDs to drop repeats. When JetStream refused one message and stored the next, the repeated one

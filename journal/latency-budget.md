@@ -35,7 +35,10 @@ The batches stay as they were. A busy stream's sealed batches wait for the budge
    signature of a read vouches for the others. The chain must not cross a generation, or a leaked former key would vouch for current frames. Relays and auditors check every signature, or a publisher could frame a relay.
 3. **A held stream causes no round.** Its next message seals a batch that is due. Its batch count stays within 5%, and the trials deliver held batches at the end of their hold.
 4. **One system call for each write.** crypto/tls makes one for each 16 KiB record. The write deadline, and a wake-up of the link's writer after each 32 KiB, went in the same commit.
-5. A round of over 32 links spreads its writes over the cores, as it does its signatures. That was not measured.
+5. **A hold ends at 32 KiB,** for the [gateway](gateway.md#the-added-delay). That came after the figures below. It cost the publisher of 20,000 messages a second 0.5 µs a message, in one pair of runs on a saturated host.
+6. A round of over 32 links spreads its writes over the cores, as it does its signatures. That was not measured.
+
+The stream simulation runs each seed with held writes too. 12,000 such histories kept the promise.
 
 ## What each gains
 
@@ -62,7 +65,6 @@ Holds alone gained that publisher nothing, which was the second wrong guess: it 
 
 - A busy stream's median delay rises from about 1 to 7 ms, and its p99 by 8.5 to 9.5 ms.
 - The hold counts toward the stream's deadline, and equally at every relay.
-- No history check in virtual time has holds across a takeover or a change of the route. The tests with real relays run with them.
 
 ## Not built
 

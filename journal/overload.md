@@ -37,7 +37,7 @@ The runs differ more than the last three rows do, so the gains of 4 and of the d
 ## The final code against the third release
 
 The results above are the prototype's. Commit a68e11b6 then alternated with befb9ec, three times on an idle machine;
-[benchmarks](../docs/benchmarks.md#overload-and-failover) has every run. The two commits also differ in much besides this design, the simulator included.
+docs/benchmarks.md of commit d608c247 has every run. The two commits also differ in much besides this design, the simulator included.
 
 - **Goodput no longer falls as the load rises.** It is 101,000 deliveries a second at 50 times and 129,000 to 158,000 at 200 times, against 2,700 to 6,300 and 7,400 to 9,500.
   The prototype's 201,000 did not recur. At 200 times that is about a third of the load, so the p99 is 20 s. The backlog was gone 30 s later.
@@ -46,6 +46,14 @@ The results above are the prototype's. Commit a68e11b6 then alternated with befb
 - **The 4.1 s was a [frozen backup behind the dial limit](failover-stall.md#a-frozen-backup-behind-the-dial-limit),** as found later. A p99 of 313 stalls is about the fourth longest. That run's processors waited 24 s for their host, but befb9ec kept 1.7 s
   with a wait of 85 s. The run's logs were not kept, and it was not repeated. Longer batches delay the detection of a frozen primary (see [Costs](#costs)),
   but that run's delivery p99 of 6.6 ms gives no sign of them.
+
+## Goodput as a figure
+
+The report now gives each phase's `goodput_share`: its delivery rate over the owed rate, or over the run's peak if that is lower. It counts late
+deliveries, and one phase is the peak by definition, so it belongs beside the rates and the p99.
+
+The first measure of recovery was the last late delivery. It gave 48, 31 and 31 s, although all but at most five of 5.5 million had arrived after 13, 14 and 10 s. Two of those times are a heartbeat interval after the load's end,
+and the scenario's relays lose 0.02%, so a lost last batch of an idle stream is the likely cause; that was not traced. The report has both figures.
 
 ## Tried and not kept
 
