@@ -92,7 +92,13 @@ func (r *run) readMoney(ctx context.Context) error {
 	return r.waitUntil(ctx, "two reads of all money agree", recoveryTimeout, func() bool {
 		state, err := r.readFinalState(ctx)
 		if err != nil {
+			r.logProgress("cannot read all money: %v", err)
 			return false
+		}
+		for _, stream := range state.Streams {
+			if stream.Standing != nil {
+				stream.Standing.RunwayMs = 0 // It falls with each round, which a pass may outlast.
+			}
 		}
 		status := state.Status
 		current, err := json.Marshal([]any{state.Balances, state.Relays, state.Streams, status.GetSettledEpoch(), status.GetTreasury(), status.GetBurned()})
