@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -57,7 +58,8 @@ func (r *run) checkLogsForUnpaidFees() error {
 			return err
 		}
 		for line := range bytes.Lines(content) {
-			if bytes.Contains(line, []byte("(fee_unpaid)")) {
+			isOfReplacedKey := slices.ContainsFunc(r.replacedKeys, func(key string) bool { return bytes.Contains(line, []byte(key)) })
+			if bytes.Contains(line, []byte("(fee_unpaid)")) && !isOfReplacedKey {
 				r.reportFailure("fees", "%s logged %s", process.Name, bytes.TrimSpace(line))
 				break
 			}

@@ -13,7 +13,7 @@ import (
 
 // collectFinalState runs after the last fault. It lets the network finish its work, then reads everything once more.
 func (r *run) collectFinalState(ctx context.Context) error {
-	// The checks, not these two waits, report a dead relay that stays active or a message that stays missing.
+	// The checks, not the waits, report a dead relay that stays active or a message that stays missing.
 	suspensionTimeout := recoveryTimeout + 3*r.epoch
 	if r.scenario == scenarioUpgrade {
 		suspensionTimeout += upgradeEpochCount * r.epoch
@@ -24,17 +24,8 @@ func (r *run) collectFinalState(ctx context.Context) error {
 		relay, _, _ := callNode(ctx, r, node, node.api.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: deadRelayID}})
 		return relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_SUSPENDED
 	})
-	for _, s := range r.listOpenStreams() {
-		if err := r.flushPublisher(ctx, s); err != nil {
-			return err
-		}
-	}
-	_ = r.waitUntil(ctx, "the last messages arrive", recoveryTimeout, r.hasLastMessages)
-	r.restartExitedNodes()
-	for _, process := range r.ListProcesses() {
-		if code, exited := process.GetExitCode(); exited && code != 0 {
-			r.reportFailure("crash", "%s exited with code %d", process.Name, code)
-		}
+	if err := r.finishTraffic(ctx); err != nil {
+		return err
 	}
 	if err := r.readEveryCounter(ctx); err != nil {
 		return err
@@ -54,6 +45,23 @@ func (r *run) collectFinalState(ctx context.Context) error {
 			return r.watchEvents(ctx, node, lastSequence)
 		}); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// finishTraffic ends the publishers, waits for their last messages, and reports any process that has crashed.
+func (r *run) finishTraffic(ctx context.Context) error {
+	for _, s := range r.listOpenStreams() {
+		if err := r.flushPublisher(ctx, s); err != nil {
+			return err
+		}
+	}
+	_ = r.waitUntil(ctx, "the last messages arrive", recoveryTimeout, r.hasLastMessages)
+	r.restartExitedNodes()
+	for _, process := range r.ListProcesses() {
+		if code, exited := process.GetExitCode(); exited && code != 0 {
+			r.reportFailure("crash", "%s exited with code %d", process.Name, code)
 		}
 	}
 	return nil

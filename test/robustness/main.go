@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"os/signal"
@@ -25,6 +26,12 @@ const (
 )
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == publisherCommand {
+		if err := runRecordingPublisher(os.Args[2:]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	base := options{hasIsolatedFaults: true}
 	flag.StringVar(&base.binary, "binary", "bin/streamjury", "the program under test")
 	flag.StringVar(&base.releaseDirectory, "releases", "out/releases", "directory with a COMMIT/streamjury for each release that a scenario upgrades")
@@ -35,6 +42,8 @@ func main() {
 	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is "+formatEpisodeNames())
 	flag.IntVar(&base.fillerMiB, "filler-mib", 60, "size of the rejected transactions that bring the first snapshot forward")
 	flag.Float64Var(&base.rateFactor, "rate-factor", 1, "multiplies the message rate of every stream")
+	flag.StringVar(&base.probeName, "probe", "", "instead of the episodes, run one of these workloads with its own faults: "+formatProbeNames())
+	flag.DurationVar(&base.probeDuration, "probe-duration", 3*time.Minute, "how long --probe injects faults")
 	faultCount := flag.Int("faults", defaultFaultCount, "least number of ledger faults, over all networks; relay and publisher faults are additional")
 	networkCount := flag.Int("networks", defaultNetworkCount, "number of networks that run in parallel")
 	outputDirectory := flag.String("out", "out/robustness", "directory for each seed's logs, history and export")
@@ -64,6 +73,9 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 	}
 	if !(base.rateFactor > 0) {
 		return fmt.Errorf("--rate-factor is %v, expected a value above 0", base.rateFactor)
+	}
+	if base.probeName != "" && allProbes[base.probeName] == nil {
+		return fmt.Errorf("--probe is %q, expected one of %s", base.probeName, formatProbeNames())
 	}
 	if base.scenario != "" && !slices.Contains(allScenarios, base.scenario) {
 		return fmt.Errorf("--scenario is %q, expected one of %v", base.scenario, allScenarios)
@@ -98,7 +110,7 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 			errs = append(errs, fmt.Errorf("VIOLATION seed %d, %s: %s", result.seed, violation.Check, violation.Detail))
 		}
 	}
-	isFullRun := faultCount >= defaultFaultCount && networkCount >= defaultNetworkCount && base.scenario == "" && base.episodeNames == ""
+	isFullRun := faultCount >= defaultFaultCount && networkCount >= defaultNetworkCount && base.scenario == "" && base.episodeNames == "" && base.probeName == ""
 	if missing := listMissingCounts(summaries); isFullRun && len(missing) > 0 {
 		errs = append(errs, fmt.Errorf("the counts %q are 0, expected each in a full run", missing))
 	}

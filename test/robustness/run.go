@@ -41,6 +41,9 @@ type options struct {
 	progress                      io.Writer
 	// hasIsolatedFaults adds ten epochs with one fault at a time, and a check that needs claims to arrive in time.
 	hasIsolatedFaults bool
+	// probeName, unless empty, selects one of allProbes.
+	probeName     string
+	probeDuration time.Duration
 }
 
 // run is one network, its clients and their history.
@@ -78,6 +81,9 @@ type run struct {
 	restoreMutex sync.Mutex
 	// background holds the goroutines that run until checkNetwork cancels its context.
 	background sync.WaitGroup
+
+	// replacedKeys are those that probeConfirmations has replaced. One that precedes a late round has no free units to report it.
+	replacedKeys []string
 
 	mutex   sync.Mutex
 	history history.History
@@ -125,6 +131,9 @@ func (r *run) executePhases(ctx context.Context) error {
 		return err
 	}
 	r.logProgress("%s network started at %s", r.scenario, r.startTime.Format(time.RFC3339Nano))
+	if r.probeName != "" {
+		return errors.Join(allProbes[r.probeName](r, ctx), r.finishTraffic(ctx))
+	}
 	r.startLedgerClients(ctx)
 	r.background.Go(func() { r.recordRoutes(ctx) })
 	if err := r.injectFaults(ctx, episodes); err != nil {

@@ -74,27 +74,32 @@ func (r *run) recordMessages(ctx context.Context, subscription *subscriber.Subsc
 	for {
 		message, err := subscription.Next(ctx)
 		watchdog.Reset(recoveryTimeout)
-		gap, isGap := errors.AsType[*subscriber.GapError](err)
-		switch {
-		case err == nil:
-			delivery := history.Delivery{At: r.getElapsed(), Sequence: uint64(message.Sequence), RelayID: uint32(message.Relay)}
-			_, err = fmt.Sscan(string(message.Payload), &delivery.Run, &delivery.Line)
-			if err != nil || string(message.Payload) != formatPayload(record.Stream, delivery.Run, delivery.Line) {
-				delivery.Run = -1
-			}
-			appendRecord(r, &record.Deliveries, delivery)
-		case isGap:
-			appendRecord(r, &record.Gaps, history.Gap{
-				At: r.getElapsed(), DeliveryCount: len(record.Deliveries), After: uint64(gap.After), Through: uint64(gap.Through), IsUncertain: gap.IsUncertain,
-			})
-		default:
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			record.FinalStatus = fmt.Sprintf("%v %+v", subscription.GetStatus(), subscription.GetStats())
-			if record.IsEnded = errors.Is(err, subscriber.ErrUnknownStream); !record.IsEnded && ctx.Err() == nil {
-				record.Errors = append(record.Errors, fmt.Sprintf("at %v: %v", r.getElapsed(), err))
-			}
-			return
+		if r.recordResult(record, message, err) {
+			continue
 		}
+		r.mutex.Lock()
+		record.FinalStatus = fmt.Sprintf("%v %+v", subscription.GetStatus(), subscription.GetStats())
+		if record.IsEnded = errors.Is(err, subscriber.ErrUnknownStream); !record.IsEnded && ctx.Err() == nil {
+			record.Errors = append(record.Errors, fmt.Sprintf("at %v: %v", r.getElapsed(), err))
+		}
+		r.mutex.Unlock()
+		return
 	}
+}
+
+// recordResult takes a result of Next, and returns false unless that is a message or a gap.
+func (r *run) recordResult(record *history.Subscription, message subscriber.Message, err error) (isRecorded bool) {
+	gap, isGap := errors.AsType[*subscriber.GapError](err)
+	if isGap {
+		appendRecord(r, &record.Gaps, history.Gap{
+			At: r.getElapsed(), DeliveryCount: len(record.Deliveries), After: uint64(gap.After), Through: uint64(gap.Through), IsUncertain: gap.IsUncertain,
+		})
+	} else if err == nil {
+		delivery := history.Delivery{At: r.getElapsed(), Sequence: uint64(message.Sequence), RelayID: uint32(message.Relay)}
+		if _, err := fmt.Sscan(string(message.Payload), &delivery.Run, &delivery.Line); err != nil || string(message.Payload) != formatPayload(record.Stream, delivery.Run, delivery.Line) {
+			delivery.Run = -1
+		}
+		appendRecord(r, &record.Deliveries, delivery)
+	}
+	return isGap || err == nil
 }

@@ -64,6 +64,18 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 			counts["resumed subscriptions"]++
 		}
 	}
+	for _, run := range h.RecordedRuns {
+		counts["confirmed messages"] += run.ConfirmedCount
+		for _, reader := range h.Readers {
+			_, coveredCount := reader.FindLostLines(run)
+			counts["deliveries replaced by a gap"] += coveredCount
+		}
+	}
+	for _, reader := range h.Readers {
+		counts["readers"]++
+		counts["deliveries"] += len(reader.Deliveries)
+		counts["gap reports"] += len(reader.Gaps)
+	}
 	for _, cut := range h.Cuts {
 		if cut.Stream == "" {
 			counts["half-open links of subscribers"]++

@@ -21,6 +21,8 @@ var checks = []struct {
 	{"agreement", false, checkAgreement},
 	{"delivery", false, checkDelivery},
 	{"gaps", false, checkGaps},
+	{"confirmations", false, checkConfirmations},
+	{"budgets", false, checkBudgets},
 	{"access", false, checkAccess},
 	{"lineage", false, checkRestores},
 	{"repair", false, checkRepairs},

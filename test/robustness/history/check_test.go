@@ -229,6 +229,11 @@ var violatingChanges = []historyChange{
 	}},
 	{"ejections", "dead relay is ejected", func(h *History) { h.DeadRelayID = 2 }},
 	{"sightings", "pay without a report", func(h *History) { h.ListSettlements()[0].Status = &apiv1.NetworkStatus{RulesVersion: 4} }},
+	{"confirmations", "silent loss", func(h *History) {
+		confirmed := newConfirmedHistory()
+		h.RecordedRuns, h.Readers, confirmed.Readers[0].Gaps = confirmed.RecordedRuns, confirmed.Readers, nil
+	}},
+	{"budgets", "created balance", func(h *History) { h.BudgetReads = []*BudgetRead{{Balance: 1}} }},
 	{"unpaid_time", "more than the downtime", func(h *History) { h.RelayOutages[0].Start += time.Second }},
 }
 

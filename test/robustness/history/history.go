@@ -313,6 +313,9 @@ type History struct {
 	Routes          []*Route
 	PublisherRuns   []*PublisherRun
 	Subscriptions   []*Subscription
+	RecordedRuns    []*RecordedRun
+	Readers         []*Reader
+	BudgetReads     []*BudgetRead
 
 	// Failures are the violations that the run itself saw: a crash, no recovery, or an export that does not verify.
 	Failures []Violation

@@ -78,7 +78,9 @@ func (h *History) listRefundOperations() (operations []porcupine.Operation) {
 			}
 		}
 		for _, refund := range record.listRefunds() {
-			operations = append(operations, porcupine.Operation{Input: refund, Call: latestCall, Return: math.MaxInt64})
+			if _, isOwn := h.Streams[refund.GetSource().GetStreamId()]; isOwn { // Any other stream is a second sponsor's.
+				operations = append(operations, porcupine.Operation{Input: refund, Call: latestCall, Return: math.MaxInt64})
+			}
 		}
 	}
 	return operations

@@ -76,6 +76,7 @@ func TestRefundReachesTheBalanceBetweenItsAdjacentTransactions(t *testing.T) {
 	balance, payer := Counter{Group: SponsorGroup}, Counter{Group: 1}
 	h := &History{
 		InitialValues: map[int][]uint64{SponsorGroup: {10}, 1: {10}},
+		Streams:       map[uint32]StreamTerms{1: {}},
 		Transactions: []Transaction{
 			{"a", Transfer{payer, payer, 1}, []Attempt{{Call: newCall(1, 10, 11), Answered: true}}},
 			{"b", Transfer{payer, payer, 1}, []Attempt{{Call: newCall(1, 20, 21), Answered: true}}},
