@@ -70,6 +70,7 @@ is the design on paper that preceded the code.
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
 | | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |
 | | [counting-jury](counting-jury.md) | Counting juries, and two confirmations for an ejection |
+| | [audit-waves](audit-waves.md) | The budget when 5% of the relays drop during outages, and the tail of a proof |
 | | [time-to-ejection](time-to-ejection.md) | Where the time and the messages of an ejection go, and schedules of excused outages |
 | | [sentinel-scores](sentinel-scores.md) | Where the sentinel spends its samples |
 | | [overload-gate](overload-gate.md) | Work starts only as fast as it finishes, and waiting is cheaper than a refusal |
