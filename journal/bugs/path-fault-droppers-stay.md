@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 2% of them at full scale and exactly 10% loss even if juries get all their keys, over half when 5% of the pool drops at once, and most in small networks or with short epochs.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 2% of them at full scale and exactly 10% loss, two in five when 5% of the pool does so at once, and most in small networks or with short epochs.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 
@@ -34,3 +34,5 @@ once had no case within four. See the [fault check](../fault-check-rules-4.md). 
 The relay without a case may have had no subscriber, and was then never sampled; such a relay now is. Since then, four runs of four ejected it after 2.62 to 2.74 epochs.
 
 **Since [time-to-ejection](../time-to-ejection.md),** 176 of 180 are ejected in time at full scale, and 105 of 240 with 30 at once among 600 relays. That entry computes why the latter stays far from 97%.
+
+**With the real issuer and [the budget for waves](../audit-waves.md),** it is 176 of 180 at full scale, and 91 of 150 with 30 at once.

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): Without a sentinel, a dropper that starts just after others can outlast three epochs: 1 of 720 in `demo-without-sentinel`.
+Known issue (Droppers): Without a sentinel, peers flag some random droppers too late or never: 5 of 180 outlast three epochs at full scale, and 1 of 720 in `demo-without-sentinel`.
 
 **Found by.** `TestDemoWithoutASentinelEjectsItsDroppers`, which passed before the [counting juries](../counting-jury.md) and now misses one of its 144 trials.
 
@@ -21,6 +21,10 @@ Rules 3 had the same peers, and missed 1 of 720. The counts are too small to sho
 
 **Not tried.** A peer could skip a relay that has an open case. But further flags give a case its weight against a flag storm, and colluders could shield a dropper with a light flag.
 A peer could also keep a report that it cannot afford, which would let liars fill that queue. Either needs the trials of the flag storm and of liars at full scale.
+
+**At full scale,** `no-sentinel` ejected 180 of 180 before the trials ran the issuer's own rights to report, and now 175. The five got at most one flag in their first 1,500 s. Among 600 relays
+the issuer refused 0.9% of the peers' keys, and the result was 82 of 84 both before and after [their limit changed](../audit-keys.md). Too few reports are the likely cause, which was not traced. A first stage
+of up to 60 messages after every report changed nothing measurable.
 
 **Test.** `TestDemoWithoutASentinelEjectsItsDroppers` in internal/sim/trials, an expected failure in virtual time.
 `TestDemoWithoutASentinelMissesAtMostOnePercent` requires the promised rate.

@@ -22,6 +22,12 @@ Known issue (Droppers): Sixteen shipped scenarios and `make trials` miss some dr
 With the policy of [time-to-ejection](../time-to-ejection.md) the counts are about the same, and every scenario that was run still misses droppers. Fewer samples after an accusation lowered the claims against relays that
 recognize jurors: `silent-droppers-recognizing-relays` fell from 46 of 60 to 26 of 43, and `unavailable-relays-recognizing-relays` from 19 of 75 to 9 of 55. These count only droppers that lost 10% or met their outcome.
 
+With [the budget for waves](../audit-waves.md) and seed 5, in the table's order: 76 and 68; 22; 65 and 57; 16 and 21; 19 and 12; 42; 19, 17 and 19; 3, 7 and 20. Before it, with that seed, `silent-droppers-recognizing-relays` had 27, because its sentinel
+kept more of the pool for claims. No run ejected an honest relay.
+
+We have no argument that puts these droppers out of reach of every design. For this one, a 40 s epoch leaves two juries 30 s, of which an announced restart takes 12 s from each and the allowance 4.4 s. A third jury can lengthen the
+window, but six such droppers then need more than the 87,000 messages that 200 relays earn in three epochs.
+
 **Under rules 3.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
 whose run ended before their deadline, or whose loss stayed under 10%. No run ejected an honest relay.
 
