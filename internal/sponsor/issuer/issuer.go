@@ -16,6 +16,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/traffic"
@@ -38,7 +39,7 @@ const (
 	ledgerTimeout = 3 * time.Second
 	// maxCachedSecrets exceeds the number of publisher keys that a sponsor is likely to have; a miss costs 0.1 ms.
 	maxCachedSecrets = 4096
-	// maxCachedKeyRanges takes about 16 MB; a miss costs a tenth of a grant.
+	// maxCachedKeyRanges takes about 50 MB; a miss costs a tenth of a grant.
 	maxCachedKeyRanges = 16 << 10
 )
 
@@ -81,7 +82,7 @@ type Issuer struct {
 	auditors    *auditorTable
 	claims      *claims.Store
 	secrets     *lru.Cache[identity.PublicKey, payloadkey.Secret]
-	payloadKeys *lru.Cache[payloadKeyRange, []payloadkey.Key]
+	payloadKeys *lru.Cache[payloadKeyRange, []*apiv1.PayloadKey]
 	metrics
 
 	events     eventQueue
@@ -115,7 +116,7 @@ func New(config Config) (*Issuer, error) {
 	}
 	epochLength := protocol.GetEpochLength(config.Ledger.Genesis().GetParameters())
 	secrets, _ := lru.New[identity.PublicKey, payloadkey.Secret](maxCachedSecrets) // It fails only for a size below 1.
-	payloadKeys, _ := lru.New[payloadKeyRange, []payloadkey.Key](maxCachedKeyRanges)
+	payloadKeys, _ := lru.New[payloadKeyRange, []*apiv1.PayloadKey](maxCachedKeyRanges)
 	issuer := &Issuer{
 		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength,
 		auditors: newAuditorTable(config.Ledger, epochLength), secrets: secrets, payloadKeys: payloadKeys,

@@ -171,7 +171,7 @@ func (i *Issuer) deriveKeysOfPeriod(route *apiv1.StreamRoute, scope protocol.Str
 	firstHour, lastHour := payloadkey.GetHour(start.Time()), payloadkey.GetHour(end.Time())
 	for _, publisherKey := range listRecentPublisherKeys(route, start) {
 		secret, err := i.getSecret(publisherKey)
-		if err != nil { // The key is absent, or cannot sign a batch either.
+		if err != nil { // Such a key cannot sign a batch either.
 			continue
 		}
 		for _, secret := range append([]payloadkey.Secret{secret}, i.config.SecretStore.ListReplacedSecrets(identity.PublicKey(publisherKey))...) {
@@ -189,19 +189,19 @@ type payloadKeyRange struct {
 	first  payloadkey.Hour
 }
 
+// listKeys returns messages that grants share, and that nobody may modify.
 func (i *Issuer) listKeys(keyRange payloadKeyRange, last payloadkey.Hour) []*apiv1.PayloadKey {
 	count := max(0, int(last)-int(keyRange.first)+1)
-	derived, _ := i.payloadKeys.Get(keyRange)
-	if len(derived) < count {
-		_, derived = keyRange.secret.DeriveKeys(keyRange.scope, keyRange.first, last)
-		i.payloadKeys.Add(keyRange, derived)
+	keys, _ := i.payloadKeys.Get(keyRange)
+	if len(keys) < count {
+		firstID, derived := keyRange.secret.DeriveKeys(keyRange.scope, keyRange.first, last)
+		keys = make([]*apiv1.PayloadKey, count)
+		for index := range keys {
+			keys[index] = &apiv1.PayloadKey{Id: uint64(firstID) + uint64(index), Key: derived[index][:]}
+		}
+		i.payloadKeys.Add(keyRange, keys)
 	}
-	keys, messages := make([]*apiv1.PayloadKey, count), make([]apiv1.PayloadKey, count)
-	for index := range keys {
-		keys[index] = &messages[index]
-		keys[index].Id, keys[index].Key = uint64(keyRange.secret.GetKeyID(keyRange.first))+uint64(index), derived[index][:]
-	}
-	return keys
+	return keys[:count:count]
 }
 
 // listRecentPublisherKeys returns the current key, the previous one, and each earlier one that was replaced after since.
@@ -212,7 +212,7 @@ func listRecentPublisherKeys(route *apiv1.StreamRoute, since protocol.Timestamp)
 			keys = append(keys, former.GetKey())
 		}
 	}
-	return keys
+	return slices.DeleteFunc(keys, func(key []byte) bool { return len(key) == 0 })
 }
 
 func (i *Issuer) getSecret(encodedPublisherKey []byte) (payloadkey.Secret, error) {
