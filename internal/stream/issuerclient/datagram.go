@@ -185,6 +185,8 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 		err := a.issuer.Trust.verifyKey(offer.Key, offer.Credential)
 		if err == nil && offer.Delay > tlsDelay {
 			a.pool.datagrams.slowOffer.Store(&slowOffer{offer.Delay, time.Now()})
+		} else if err == nil {
+			a.pool.datagrams.slowOffer.Store(nil)
 		}
 		if err = errors.Join(err, ctx.Err()); err == nil {
 			// A request that is lost is repeated after the expected wait, and then has to wait again.

@@ -159,6 +159,28 @@ func TestIssuerThatIsSilentOnBothTransportsCostsOneTimeout(t *testing.T) {
 	})
 }
 
+func TestPromptOfferEndsTheDeferralOfTLS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		issuer := startStubIssuer(t, identity.PrivateKey{}, func(packet *datagramtest.Packet) (time.Duration, bool) {
+			return max(0, time.Until(startedAt.Add(1500*time.Millisecond))), len(packet.Content) < 600 // The issuer pauses at first.
+		})
+		pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
+			if network == "tcp" && time.Since(startedAt) < 2*time.Second {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return issuer.dial(ctx, network, address)
+		})
+		defer pool.Close()
+		_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		require.NoError(t, err)
+		require.Equal(t, "tls", transportName)
+	})
+}
+
 func TestWatchlistIsOneRequestByTLS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer := startStubIssuer(t, identity.PrivateKey{}, func(*datagramtest.Packet) (time.Duration, bool) { return 0, true })
