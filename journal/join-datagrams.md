@@ -35,6 +35,7 @@ With the chosen one, a crowd that arrives within 15 s at the deepest queue takes
 | Queue handshakes before TLS and HTTP see them (commit c6091d00) | The storm joined at 71% to 89% in place of 74% to 81%, in 225 MiB in place of 390. The kernel's part of a refusal alone bounds it at 86%. |
 | One datagram each way | (Reasoned.) A subscriber pins the sponsor key, and knows no key to encrypt to. A grant of 2 to 5 KB would also amplify a forged request. |
 | Datagrams that only call a client to TLS in its turn | (Reasoned.) It needs cookies, a fair queue and a congestion window, and the join costs as much as before. |
+| A queue of hellos, answered by a second goroutine | On two starved cores the socket lost 0 and 6,012 packets with it, and none in the two runs between them without it. |
 | QUIC | (Reasoned.) The same handshake, more packets, and its own retransmissions. |
 | No TLS until every issuer has been silent | Each client behind a firewall would wait 5 s for each issuer. |
 
@@ -53,6 +54,11 @@ One issuer host, 200,000 devices, one run each.
 The host was idle from about 65 s. On two starved cores the same tail came from the retry schedule: while TLS took every other turn, the datagrams' queue looked four times slower than it was.
 A bound on the delay that grows with the overload took 32,000 devices from 47 to 30 s there.
 
+## Watchlists
+
+A watchlist's first stream went alone by datagram, and the rest started TLS two round trips later. The first request now waits 1 ms for the others. With that and shared key messages a
+watchlist of 50 costs 0.20 of the third release's CPU, as it did before datagrams; the machine was too noisy to separate the two changes.
+
 ## Wrong guesses
 
 - That TLS would do with a cheaper refusal, and that datagrams could not end the stall because a firewall looks like a full link. A late offer tells them apart.
@@ -62,6 +68,6 @@ A bound on the delay that grows with the overload took 32,000 devices from 47 to
 ## The counter
 
 - **Election.** One missed status call made a second issuer count for 52 s, and its grants stayed uncounted until their renewal. An issuer now keeps a silent counter for two tick timeouts, or
-  until its queue of events is half full, in case the host has died. Handing the grants over instead would count them twice at a counter that has inherited them from the ledger.
+  until its queue of events is half full, in case the host has died. At first only a timeout counted as silence, and one broken connection still moved the election. Handing the grants over instead would count them twice at a counter that has inherited them from the ledger.
 - **Cost.** At full scale the counter's 1.5 cores were its tick 22%, collection 20%, joins about 25% and the route cache 6%. In `BenchmarkTickAtFullScale`, one run each on a busy machine, a sorted list in place
   of a map of all accounts took the tick from 8.5 to 5.9 s and halved its allocation. A timestamp in place of a `rate.Limiter` took a subscription from 509 to 429 bytes. Four passes over all subscriptions remain, each a cache miss for each.
