@@ -35,6 +35,8 @@ Rule 4 removed the special case for a run that registers again after a restore.
 
 - A restore is safe if its host's clock has passed the lost ledger's last time. That was always the condition, because a false cursor could use the whole lead, but
   ordinary starts had 28 s more of slack.
+- A cursor that is more than 2 s ahead is passed only at its time, in steps of 5 s. Only the last step doubles the wait for the next cursor; at first each did, which stalled such a subscriber for minutes.
+  A false cursor that stays ahead thus causes a renumbering every 5 s.
 - A stream has 32 starts between two seals, and had 480.
 - A provisional run is confirmed at the first seal after its start, at the earliest.
 - Of two provisional publishers the earlier gets `ErrSuperseded` only once the later has registered. A registered one always did.

@@ -20,7 +20,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
-	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 )
 
@@ -98,11 +97,12 @@ func TestBrowserLeavesAFutureRunOfTheReplacedKey(t *testing.T) {
 	p.exchangeBatches(1)
 	p.setNewPublisherKey()
 	forged := p.publishFutureRun(replacedKey, primary)
-	require.True(t, p.takeDeliveries(1)[0].IsUncertain)
+	gap := p.takeDeliveries(1)[0]
+	require.True(t, gap.IsUncertain)
 	p.requirePayloads(forged)
 	p.openPublisher()
 	p.setRoutes(p.getRoute())
-	payloads := p.publishUntilAbove(wire.GetMinGeneration(time.Now().Add(10 * time.Second)).GetLastSequence())
+	payloads := p.publishUntilAbove(gap.Through)
 	require.True(t, p.takeDeliveries(1)[0].IsUncertain)
 	p.requirePayloads(payloads)
 }

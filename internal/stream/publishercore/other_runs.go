@@ -109,10 +109,13 @@ func (s *Stream) findBlockingGeneration(now time.Time) (generation wire.Generati
 	return generation
 }
 
-// delayCursors follows a renumbering. Anyone can state a false cursor, so each that is used doubles the wait for the next,
+// delayCursors follows a renumbering. Anyone can state a false cursor, so each that is passed doubles the wait for the next,
 // up to half of the time for which its subscriber could still repair.
 func (s *Stream) delayCursors(now time.Time) {
-	if r := &s.run; s.countFeeds(func(feed *feed) bool { return feed.subscriberCursor >= s.getNextSequence() }) > 0 {
+	isPassed := func(feed *feed) bool { // One beyond the ledger's lead takes several renumberings.
+		return feed.subscriberCursor >= s.getNextSequence() && wire.GetGeneration(feed.subscriberCursor) < s.run.registered
+	}
+	if r := &s.run; s.countFeeds(isPassed) > 0 {
 		r.cursorIgnoredUntil = now.Add(min(renumberingDelay<<min(r.cursorCount, 16), wire.GetRetentionTime(s.config.EpochLength)/2))
 		r.cursorCount++
 	}

@@ -333,6 +333,18 @@ func TestFalseCursorsRenumberAtAFallingRate(t *testing.T) {
 	require.Len(t, w.readStream(1, 0), 600)
 }
 
+func TestCursorBeyondTheLedgersLeadIsPassedSoonAfterItsTime(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	ahead := wire.GetMinGeneration(w.now.Add(40 * time.Second))
+	w.relays[0].log.RecordCursor(ahead.GetFirstSequence(), protocol.NewTimestamp(w.now))
+	for range 40 + 2*renumberingDelay/time.Second {
+		p.publishConfirmed("a")
+		w.advanceTime(time.Second)
+	}
+	require.Greater(t, p.getGeneration(), ahead)
+}
+
 func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
