@@ -8,3 +8,4 @@
 2. Do joins by datagram carry a tenth of the devices through one issuer host, at once and within 60 s? Only the cluster has the link that collapsed. And how many
    workers does the storm of dials after a publisher's loss need?
 3. Does the full size keep every promise for three epochs, and how long does an ejection take? A tenth on 14 workers missed messages under the faults, and on 18 did not, so it gets 180.
+4. Do 500,000 devices join one stream within 60 s, and does a tenth of the network deliver all of the `published` load? The first needs 85 GB, and the second about 1.7 million packets a second.
