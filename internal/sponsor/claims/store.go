@@ -241,6 +241,18 @@ func (s *Store) ListBatches() []*apiv1.WithholdPay {
 	return slices.Clone(s.batches)
 }
 
+// ListDueBatches is the part of ListBatches to submit now. The ledger applies only the first claims of an epoch, so a former
+// counter, which may have had a few receipts on one side of a partition, leaves the present one a quarter of an epoch.
+func (s *Store) ListDueBatches(isCounting bool, now protocol.Timestamp) []*apiv1.WithholdPay {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	schedule := s.getSchedule(s.launchTime)
+	firstWaitingEpoch := GetFirstOpenEpoch(schedule, now.Add(-schedule.Length/4))
+	return slices.DeleteFunc(slices.Clone(s.batches), func(batch *apiv1.WithholdPay) bool {
+		return !isCounting && protocol.Epoch(batch.GetEpoch()) >= firstWaitingEpoch
+	})
+}
+
 // RemoveBatch takes a result of ListBatches that the ledger has answered.
 func (s *Store) RemoveBatch(removed *apiv1.WithholdPay) {
 	s.mutex.Lock()

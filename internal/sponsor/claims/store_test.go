@@ -140,6 +140,20 @@ func TestReceiptCountsOnceAfterACrashAtAnyTick(t *testing.T) {
 	}
 }
 
+func TestFormerCounterSubmitsAQuarterOfAnEpochAfterThePresentOne(t *testing.T) {
+	f := newClaimFixture(t)
+	f.runTicks(2 * traffic.TicksPerEpoch)
+	require.NoError(t, f.submitOutage(testEpochLength, time.Minute))
+	for len(f.store.ListBatches()) == 0 {
+		f.runTicks(1)
+	}
+	require.Len(t, f.store.ListDueBatches(true, f.Now), 1)
+	f.runTicks(traffic.TicksPerEpoch/4 - 2)
+	require.Empty(t, f.store.ListDueBatches(false, f.Now))
+	f.runTicks(2)
+	require.Len(t, f.store.ListDueBatches(false, f.Now), 1)
+}
+
 func TestSubmittedClaimsLeaveTheDisk(t *testing.T) {
 	f := newClaimFixture(t)
 	f.runTicks(2 * traffic.TicksPerEpoch)

@@ -53,7 +53,7 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 // submitClaims submits the queued batches after each tick, until ticks is closed.
 func (i *Issuer) submitClaims(ctx context.Context, ticks <-chan struct{}) {
 	for range ticks {
-		for _, batch := range i.claims.ListBatches() {
+		for _, batch := range i.claims.ListDueBatches(i.counter.IsCounting(), i.getTime()) {
 			var err error
 			if !i.getRoutes().GetOwnSponsor().GetRestricted() {
 				err = submitBatch(ctx, i.config.Ledger, i.config.ServiceKey, batch, i.epochLength/20)
