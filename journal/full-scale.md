@@ -9,3 +9,63 @@
    workers does the storm of dials after a publisher's loss need?
 3. Does the full size keep every promise for three epochs, and how long does an ejection take? A tenth on 14 workers missed messages under the faults, and on 18 did not, so it gets 180.
 4. Do 500,000 devices join one stream within 60 s, and does a tenth of the network deliver all of the `published` load? The first needs 85 GB, and the second about 1.7 million packets a second.
+
+## Every attempt
+All are single runs on VMs of 4 cores. [docs/full-scale.md](../docs/full-scale.md) has the results of the last three.
+
+| Commit | Machines | Run | Outcome |
+|---|---|---|---|
+| 6722aede | 18, of them 14 workers | A tenth, three epochs | 2,149 of 55 million messages missed: 1,900 at a publisher's slow restart, and the rest mostly by joins that took 30 to 85 s. All workers were saturated for 70 s after each loss of publishers. 3 of 15 droppers overdue. |
+| c100fc91 | 20, one issuer host | 200,000 joins within 60 s; at once | 62 s, against 114 s by TLS. At once p50 43 s, p99 101 s and the last 156 s, where TLS had stalled for 180 s. |
+| c100fc91 | The same | The faults, in 380 s | Void. I started it while the previous ledger still ran, and the issuers' host exited. It did show that 200,000 devices send refusing issuers 48,000 datagrams and as many SYNs a second, for ever. |
+| 016eadc9 | The same, 18 workers | The faults, in 380 s | All 10.8 million messages arrived. |
+| 0c26f1fd | The same | At once | p50 42 s, p99 79 s, the last 124 s. |
+| b592e3c0 | 196 | Full size, three epochs | Below. Of 202 machines I left out the 6 with the most stolen time, and gave the ledger and the issuers ones with none; during the run those lost 13 to 18% anyway. |
+| 0faadd22 | 145 | A tenth at the `published` load | Every message arrived. I collected the results 25 s early, so the report lists the machines as unfinished. |
+| 0faadd22 | 45 | 500,000 devices, one stream | They joined in 58 s, and then the workers collapsed. |
+
+## Where the time went
+Seconds from the stage's start, in the full run. The columns and limits are those of [where-the-time-goes](where-the-time-goes.md#the-table), whose figure is in parentheses.
+
+| Stage | Limit | Half | 90% | Last | Machines | Computing | Sending | Disk | Stolen | Idle | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start 6,000 relays | 2 | 10.8 | 11.2 | 11.9 (12.2) | Ledger | 25% | 27% | 0% | 11% | 37% | No tail |
+| Stake them | 0.5 | 3.8 | 4.4 | 4.7 (3.9) | Ledger | 29% | 21% | 1% | 9% | 40% | No tail |
+| Create and assign the streams | 1 | 19.0 | 19.2 | 19.6 (25.1) | Ledger | 25% | 23% | 0% | 10% | 42% | No tail; 40 serial transactions |
+| Start publishers and issuers | 1 | 1.9 | 3.2 | 9.1 (13.3) | Ledger | 38% | 27% | 1% | 10% | 24% | A worker with 71% stolen |
+| Connect 2 million devices | 60 | 62.3 | 64.1 | 69.2 (never) | Issuers | 30% | 27% | 0% | 12% | 31% | The same worker |
+| Carry the traffic | 32 cores | | | 188 cores (180), with the faults | Workers | 18% | 26% | 0% | 15% | 42% | |
+| Eject a random 10% dropper | 94 | 218 | 290 | 378 (395) | Issuers | 11% | 12% | 0% | 13% | 64% | The audit's budget; not traced for each |
+| Eject a dropper with path faults | About 700 | | | Most never | | | | | | | See below |
+| Settle an epoch | 0.07 | 0.64 | | 0.73 (0.68) | Ledger | 10% | 15% | 1% | 18% | 56% | Not split |
+| Export, check and verify | 1 | | | 62 (over 270) | Ledger | 14% | 17% | 0% | 22% | 47% | 22 s of reads, 25 s of statements, 16 s of verification |
+
+**The traffic is no cheaper than before: 1,603 deliveries for each CPU-second, against 1,703.** This run has three more faults, the relays' samples of themselves (7 cores), and twice the stolen time or more, and both include the simulator's
+timers for the delay between sites. In the 20 s before the traffic, devices used 112 cores and relays 39. The gains that one machine shows did not show here, and no profile explains that yet.
+
+## What the full run found
+1. **A former counter displaced the real claims.** During the partition an issuer on the small side counted for 70 s. For epoch 2 it submitted 27 claims, two seconds before the real counter's 5,085, and the ledger applies the first
+   batch of each ID. So relays that served only auditors kept all of that epoch's pay. A former counter now waits a quarter of an epoch. Adding the two counters' claims would be better, but an account could then withhold its limit twice.
+2. **The trials are too hopeful about droppers with path faults:** 78% against 96%. For random droppers they agree within 20% (p50 218 s against 183). From the export, of the 34 that stayed:
+
+   | Droppers | What happened |
+   |---|---|
+   | 14 | No sentinel ever accused them. Most are `on_off`, selective, or drop in runs, with 10 to 40 deliveries a second. |
+   | 10 | Accused by 604 s, but their first jury was drawn only after 930 s, and so met the outage at 1,258 s. |
+   | 10 | They had a jury early, or were accused late. The partition or the outage voided a confirmation, or a jury acquitted. |
+
+   The whole run drew only 25 screenings and 212 juries. The likely cause of the late juries is a pool that real traffic drains faster: receipts took 15% of the audit's messages, and reports and calls 11%. The trials also omit the loss of publishers and
+   issuers. Neither is shown; comparing the two by kind of message comes next.
+3. **A restarted publisher needs 5 to 8 s** when a tenth of the relays restart with it. Its log says that the ledger had not registered the run for 5 s. Not traced.
+4. **The loss of a publisher makes each subscriber dial every relay of its stream,** since one of them might have the messages. A tenth of the publishers caused 10,000 handshakes a second in a tenth of the network. Real devices have their own processors; the
+   simulator's share them, so joins waited.
+5. **22 relays, 16 of them honest, entered maintenance** on five machines, 13 on one. Their test measured 6% of retransmissions. That an overloaded tunnel caused those is inferred.
+6. **Two records waited 259 s** behind a follow-up jury. The court does that on purpose, for a record that cannot eject; the simulator's judge counts it.
+7. **One stream with 500,000 devices did not recover from its own lateness.** Each message wakes 12,500 devices on a worker at once. The run's 100,000 deliveries a second should take 60 of the 160 cores. Instead the workers made 20,000 handshakes
+   a second, and 13 juries were drawn against honest relays, none of which was ejected within the 120 s. It needs a reproduction on one machine.
+
+## The judge of missing messages
+It counted every missing message, although P9 permits a gap while no reachable relay is honest. It now excuses those, and counts a skip without a gap as a violation of its own. My first version took the schedule for what was
+published, and reported 266,742 silent skips under overload, where the load generator leaves messages out. A review had predicted that. Payloads now carry a count.
+
+Wrong guesses: that the slow joins came from the issuers' queues, or from a gate that a process's devices share. The workers' own progress lines showed that they were saturated.

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: 2% of them at full scale and exactly 10% loss, two in five when 5% of the pool does so at once, and most in small networks or with short epochs.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: in the trials 2% of them at full scale and exactly 10% loss, and two in five when 5% of the pool does so at once; most of them in the full-scale run on real machines, with its outages; and most in small networks or with short epochs.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 
