@@ -130,6 +130,7 @@ is the design on paper that preceded the code.
 | Testing | [ledger-simulation](ledger-simulation.md) | A seeded simulation that checks each message, proven by planted bugs |
 | | [audit-soundness](audit-soundness.md) | Monte Carlo tests of the tail bounds, the faults that they found, and what remains |
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
+| | [fault-check-fast-paths](fault-check-fast-paths.md) | Four probes of the fast paths, budgets, datagrams and maintenance, and what they found |
 | | [test-networks](test-networks.md) | Why five places still assemble a network, and what they share |
 | | [fault-check-rules-4](fault-check-rules-4.md) | An independent check of the promises and the changed checkers after rules 4 and wire 3 |
 | | [fault-check-new-clients](fault-check-new-clients.md) | An independent check of watchlists, last values, routes in the stream and answers from two members |

@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const (
@@ -268,6 +269,23 @@ func TestActivationConvertsOpenPeriods(t *testing.T) {
 	require.Equal(t, []uint64{600 + 1200, 592, 600 + 1200, 600 + 1200, 400 + 1200}, listTotalPaid(network))
 	require.Equal(t, []int64{0, 608_000}, []int64{sumUnpaidMs(network, 1), sumUnpaidMs(network, 2)})
 	require.NoError(t, network.CheckInvariants())
+}
+
+func TestLedgerOutageAtTheActivationIsNoRelaysUnpaidTime(t *testing.T) {
+	checkOutage := func(duration time.Duration) error {
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
+		network.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
+		network.AdvanceTime(epochLength - 16*time.Second)
+		runLedgerOutage(network, duration)
+		network.AdvanceEpochs(2)
+		if unpaidMs := sumUnpaidMs(network, 1); unpaidMs != 0 {
+			return fmt.Errorf("relay 1 has unpaid_ms %d after a ledger outage of %v, expected 0", unpaidMs, duration)
+		}
+		return nil
+	}
+	require.NoError(t, checkOutage(30*time.Second))
+	require.NoError(t, checkOutage(40*time.Second))
+	expectedfailure.Require(t, "outage-at-activation-is-unpaid", checkOutage(34*time.Second), "has unpaid_ms 10000 ")
 }
 
 // All nodes stop just after a round, before their reports of the previous slot are applied.

@@ -25,6 +25,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // stubIssuer names the transport in each result's error message. It is also its own TCP listener.
@@ -178,6 +179,34 @@ func TestPromptOfferEndsTheDeferralOfTLS(t *testing.T) {
 		transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
 		require.NoError(t, err)
 		require.Equal(t, "tls", transportName)
+	})
+}
+
+func TestTLSFollowsASlowOfferWhoseDatagramsAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause, expectedLimit = 1500 * time.Millisecond, 35 * time.Second // After a prompt offer TLS follows in 26 s.
+		startedAt := time.Now()
+		issuer := startStubIssuer(t, identity.PrivateKey{}, func(packet *datagramtest.Packet) (time.Duration, bool) {
+			return max(0, time.Until(startedAt.Add(pause))), len(packet.Content) < 600 && time.Since(startedAt) <= pause
+		})
+		pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
+			if network == "tcp" && time.Since(startedAt) <= pause {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return issuer.dial(ctx, network, address)
+		})
+		defer pool.Close()
+		for err := context.DeadlineExceeded; err != nil; {
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.Less(t, time.Since(startedAt), 5*failureLifetime)
+			_, err = issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		}
+		var violation error
+		if elapsed := time.Since(startedAt); elapsed > expectedLimit {
+			violation = fmt.Errorf("the ticket took %v, expected at most %v", elapsed, expectedLimit)
+		}
+		expectedfailure.Require(t, "slow-offer-defers-tls", violation, "the ticket took [12]m")
 	})
 }
 
