@@ -41,6 +41,40 @@ Variants of one row ran at the same time, for 60 to 75 s.
 
 The price of one thread is the start of a burst. From 550 to 200,000 deliveries a second on four cores, the first second's p99 was 21 ms in one run and 6 in another, against 6.5 and 7.1 with fixed threads.
 
+## Result
+
+ae61f750 against befb9ec, with the clients' changes, in three alternating runs of 480 s. [Benchmarks](../docs/benchmarks.md#whole-networks) has the two scenarios. The halved `delivered.toml` ran beside them:
+
+| A hundredth | Deliveries for each CPU-second | befb9ec | Ratio | Relay, median µs | befb9ec |
+|---|---|---|---|---|---|
+| Four threads for each relay | 4,447; 4,322; 4,384 | 2,554; 2,396; 2,560 | 1.74; 1.80; 1.71 | 93 | 160 |
+| One thread | 4,410; 4,252; 4,363 | 2,709; 2,541; 2,726 | 1.63; 1.67; 1.60 | 91 | 134 |
+
+At a fiftieth the ratio is 1.82, so **the `delivered` load misses the aim,** by about 23 µs a delivery. The relay's samples of itself, which befb9ec lacks, cost about that much: 0.12% of a core, measured apart, is 23 µs at 52 deliveries a second.
+The relay is at 1.8 times its limit with them, and 1.4 without. In befb9ec's second run the processors waited 1,172 s for their host, and in the other five 27 to 263 s.
+
+## The peak rate
+
+At saturation 65% of the relay's core is in `sendto`, 13% in TLS and its prefetch, and 6% in signatures, which were 8%. Nothing here changed the write, and no gain could be measured.
+
+| Ratio to nats-server at a p99 of 10 ms | Current | befb9ec |
+|---|---|---|
+| Idle machine | 1.96; 1.17; 2.20 | 2.33; 2.00; 2.04 |
+| Shared machine | 1.40; 2.20; 2.17 | 1.00; 2.22; 2.63 |
+
+The first row looked like a regression. In 16 steps of each version at a fixed 100,000 deliveries a second, on the idle machine, the median p99 was 13.7 ms against befb9ec's 20.8, and both ranged from under 7 to 40 or more.
+TLS records written without `crypto/tls` remain the only known gain, about a tenth of a write. I did not build them, because they would take over key updates and nonces.
+
+## The stall after a kill
+
+`failover.toml` up to its kill, with four threads for each relay, on 12 cores of a machine with a load average of 30 to 58. The p99 in ms, in alternating runs:
+
+| befb9ec | 8272fcb6, before these changes | 33441077 |
+|---|---|---|
+| 184; 167; 115 | 205; 98; 218 | 114; 116; 104 |
+
+That does not overturn [the idle machine's result](failover-stall.md#after-a-kill), where the current code is about 25 ms slower.
+
 ## Wrong guesses
 
 - That the scans of idle connections were the main waste. They were 6%, and the runtime's wake-ups 40%.
