@@ -52,7 +52,7 @@ CONCURRENT_PACKAGES = $(filter-out $(SINGLE_GOROUTINE_PACKAGES) $(REAL_TIME_PACK
 test:
 	@$(GO_TEST) $(filter-out $(CONCURRENT_PACKAGES) $(REAL_TIME_PACKAGES),$(shell go list ./...))
 	@$(RACE_TEST) $(CONCURRENT_PACKAGES)
-	@$(RACE_TEST) ./internal/ledger/state -run Capture
+	@$(RACE_TEST) ./internal/ledger/state -run 'Capture|ParallelScans'
 	@$(RACE_TEST) $(REAL_TIME_FLAGS) $(REAL_TIME_PACKAGES)
 
 # Needs npm and Chromium; CHROMIUM may name the program.
@@ -105,7 +105,7 @@ stream-seeds:
 ledger-mutations:
 	go test ./internal/sim/ledgersim -count 1 -timeout 60m -v -run PlantedBugs -mutations
 
-# Full-scale statistical trials in virtual time; see docs/guarantees.md. TRIALS_FLAGS passes options, such as --seed 7.
+# Full-scale statistical trials in virtual time; see docs/benchmarks.md. TRIALS_FLAGS passes options, such as --seed 7.
 trials: build
 	bin/streamjury-sim trials $(TRIALS_FLAGS)
 

@@ -153,6 +153,37 @@ func TestSubmitResendsTheSameBytesAfterANodeFreezes(t *testing.T) {
 	require.True(t, (<-received).EqualVT(<-received))
 }
 
+func TestConfirmationResendsTheAnsweredCopyAndNamesItsRecord(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	recordIndexes, confirmedCount := map[string]uint64{}, 0
+	node := fakeNode{submit: func(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		response, err := answerWith(0)(ctx, request)
+		for index, signed := range request.Transactions {
+			if recordIndex, isCopy := recordIndexes[string(signed.Signature)]; isCopy && request.KnownRecordCount > recordIndex {
+				confirmedCount++
+			} else if !isCopy {
+				recordIndexes[string(signed.Signature)] = uint64(len(recordIndexes) + 1)
+				response.Acknowledgements[index].RecordIndex = uint64(len(recordIndexes))
+			}
+		}
+		response.AcceptsSharedSignatures = true
+		return response, err
+	}}
+	ledger, signer := newClient(t, node, node, node), client.GenerateKey()
+	const callCount = 300
+	var calls sync.WaitGroup
+	for index := range uint64(callCount) {
+		calls.Go(func() {
+			assert.NoError(t, getError(ledger.Submit(t.Context(), signer, client.NewBody(&apiv1.Transfer{Amount: index}))))
+		})
+	}
+	calls.Wait()
+	require.Equal(t, []int{callCount, callCount}, []int{len(recordIndexes), confirmedCount})
+}
+
 func TestExpiryIsARejectionOnlyWhenNoEarlierAttemptCanHaveApplied(t *testing.T) {
 	t.Parallel()
 	expired := fakeNode{submit: answerWith(transaction.Expired)}

@@ -70,10 +70,15 @@ func (c *Client) submitConfirmed(ctx context.Context, outgoing outgoingTransacti
 	c.submissionCount.Add(1)
 	defer c.submissionCount.Add(-1)
 	var acknowledgement *apiv1.Acknowledgement
+	var answered *apiv1.Transaction
 	var wasResent, hasPendingCopy bool
 	err := c.retry(ctx, func(current *attempt) error {
 		wasResent = current.failureCount > 0
 		request := &submission{outgoingTransaction: outgoing, size: size, timeout: current.timeout}
+		// The second member verifies the first copy anyway, and a new batch would give the transaction another signature.
+		if current.followsAnswer() && !wasResent {
+			request.outgoingTransaction, request.knownRecordCount = outgoingTransaction{signed: answered}, acknowledgement.GetRecordIndex()+1
+		}
 		answer, err := c.submitToNode(ctx, current.node, request)
 		if err != nil {
 			hasPendingCopy = hasPendingCopy || request.wasSent.Load()
@@ -83,7 +88,7 @@ func (c *Client) submitConfirmed(ctx context.Context, outgoing outgoingTransacti
 		if current.followsAnswer() && isSameResult(acknowledgement.GetResult(), answer.GetResult()) {
 			return nil
 		}
-		if acknowledgement = answer; c.nodes.isTrusted(current.node) {
+		if acknowledgement, answered = answer, request.sent; c.nodes.isTrusted(current.node) {
 			return nil
 		}
 		return errUnconfirmed

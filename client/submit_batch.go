@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,12 +19,12 @@ import (
 const (
 	// A batch leaves when it is full, or holds one in pipelineDepth of the client's running submissions. So a lone caller never
 	// waits, and callers that one response has released together also return together.
-	pipelineDepth = 4
+	pipelineDepth = 2
 	// maxBatchDelay bounds the wait for them.
 	maxBatchDelay = time.Millisecond
 	// fullBatchSize is large enough to amortize a request and a signature. Larger batches would move through
 	// the node's stages one after another instead of overlapping (journal/ledger-throughput.md).
-	fullBatchSize = transaction.MaxSharingCount
+	fullBatchSize = 2 * transaction.MaxSharingCount
 	// maxBatchesInFlight sustains 100,000 transactions a second at a round trip of 40 ms.
 	maxBatchesInFlight = 64
 	// batchFramingBytes bounds the tag and length that precede one transaction in a request.
@@ -47,12 +48,14 @@ func (t outgoingTransaction) getSize() int {
 // submission is one caller's attempt to submit one transaction.
 type submission struct {
 	outgoingTransaction
-	size    int
-	timeout time.Duration
+	size             int
+	timeout          time.Duration
+	knownRecordCount uint64
 	// canceled is closed when the caller has left.
 	canceled <-chan struct{}
-	// done is closed after acknowledgement or err is set.
+	// done is closed after sent and acknowledgement, or err, are set.
 	done            chan struct{}
+	sent            *apiv1.Transaction
 	acknowledgement *apiv1.Acknowledgement
 	err             error
 	// wasSent is true if a connection to the node existed for this submission's batch.
@@ -143,7 +146,11 @@ func (c *Client) sendBatch(n *nodeConnection, batch []*submission) ([]*apiv1.Ack
 		}
 	}})
 	sharesSignatures := n.submitter.acceptsSharedSignatures.Load()
-	response, err := n.getService().Submit(ctx, c.signBatch(batch, sharesSignatures))
+	request := c.signBatch(batch, sharesSignatures)
+	for index, element := range batch {
+		element.sent, request.KnownRecordCount = request.Transactions[index], max(request.KnownRecordCount, element.knownRecordCount)
+	}
+	response, err := n.getService().Submit(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -168,13 +175,15 @@ func (c *Client) signBatch(batch []*submission, sharesSignatures bool) *apiv1.Su
 			signed[index] = transaction.SignEncoded(element.signer, c.networkID, element.body)
 		}
 	}
-	for _, indexes := range indexesBySigner {
-		bodies := make([][]byte, len(indexes))
-		for position, index := range indexes {
-			bodies[position] = batch[index].body
-		}
-		for position, shared := range transaction.SignShared(batch[indexes[0]].signer, c.networkID, bodies) {
-			signed[indexes[position]] = shared
+	for _, signerIndexes := range indexesBySigner {
+		for indexes := range slices.Chunk(signerIndexes, transaction.MaxSharingCount) {
+			bodies := make([][]byte, len(indexes))
+			for position, index := range indexes {
+				bodies[position] = batch[index].body
+			}
+			for position, shared := range transaction.SignShared(batch[indexes[0]].signer, c.networkID, bodies) {
+				signed[indexes[position]] = shared
+			}
 		}
 	}
 	return &apiv1.SubmitRequest{Transactions: signed}

@@ -16,6 +16,8 @@ is the design on paper that preceded the code.
 | | [assumptions-review](assumptions-review.md) | Faults that a reading against the libraries and hostile input found, and those left |
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |
+| | [publisher-start](publisher-start.md) | A publisher dials stream by stream, at the rate of its processors |
+| | [data-path-size](data-path-size.md) | What the data path's lines are, and why they did not shrink |
 | | [routes-in-the-stream](routes-in-the-stream.md) | The publisher signs the route, so that a subscription follows its relays without an issuer |
 | | [overload](overload.md) | Publishers lengthen batches, and subscribers defer dials, from measured delay |
 | | [tickets-and-slots](tickets-and-slots.md) | Random slots, long-lived tickets, and a subscriber without a goroutine |
@@ -28,6 +30,7 @@ is the design on paper that preceded the code.
 | | [recorded-ends](recorded-ends.md) | An empty relay shows the signed end that the ledger has |
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
 | | [primary-and-backup](primary-and-backup.md) | A subscriber keeps its primary and adds a backup; replaces failover and repair connections |
+| | [crowded-hosts](crowded-hosts.md) | Only a slow answer is evidence of congestion, and it lengthens the timeouts |
 | | [recovery-congestion](recovery-congestion.md) | Recovery must not cause the overload that it reacts to |
 | | [loss-attribution](loss-attribution.md) | Which losses a subscriber charges to its primary |
 | | [publisher-backpressure](publisher-backpressure.md) | Batches, confirmation by a majority, and bounded buffers |
@@ -48,6 +51,7 @@ is the design on paper that preceded the code.
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
 | | [idle-relay](idle-relay.md) | One thread until the relay is busy, and checks only of connections that changed |
 | | [signature-tables](signature-tables.md) | Tables of multiples for busy publisher keys, which only accept |
+| | [vector-signatures](vector-signatures.md) | The costs of a write against etcd, and why AVX-512 signatures were removed again |
 | | [relay-heap-goal](relay-heap-goal.md) | A full history gets an eighth of its size as the collector's headroom |
 | | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
 | | [page-socket-limit](page-socket-limit.md) | 240 subscriptions a page, and iframes that free the sockets to a frozen relay |
@@ -70,12 +74,14 @@ is the design on paper that preceded the code.
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
 | | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |
 | | [counting-jury](counting-jury.md) | Counting juries, and two confirmations for an ejection |
+| | [audit-spenders](audit-spenders.md) | Who spends the pool, skips on `ws://`, and cases that an outage interrupted |
 | | [audit-waves](audit-waves.md) | The budget when 5% of the relays drop during outages, and the tail of a proof |
 | | [time-to-ejection](time-to-ejection.md) | Where the time and the messages of an ejection go, and schedules of excused outages |
 | | [sentinel-scores](sentinel-scores.md) | Where the sentinel spends its samples |
 | | [overload-gate](overload-gate.md) | Work starts only as fast as it finishes, and waiting is cheaper than a refusal |
 | | [revocation](revocation.md) | Ending one account's access through the public ledger |
 | | [join-cost](join-cost.md) | One signature and seven packets for a join |
+| | [join-retries](join-retries.md) | Refused connections slow a client too, and TLS follows every lost exchange |
 | | [join-datagrams](join-datagrams.md) | A join is two round trips of datagrams; a silent counter keeps its role |
 | | [service-levels](service-levels.md) | `sponsor sla` sums the sweep's samples, which no suspicion selects |
 | | [shared-quotas](shared-quotas.md) | Sponsors divide a relay by pay and demand, and the ledger's excuse goes |
@@ -83,6 +89,7 @@ is the design on paper that preceded the code.
 | | [free-accounts](free-accounts.md) | Caps on the accounts that set the audit's weights, and what no cap prevents |
 | | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |
 | | [receipt-rights](receipt-rights.md) | The issuer draws who may send receipts |
+| | [receipt-probability](receipt-probability.md) | A receipt is certain at 10% loss |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [dead-host-limit](dead-host-limit.md) | Restarts beside a dead host wait for it, because no rule can do better |
 | | [catch-up](catch-up.md) | A lagging node replays the missing records, and installs no peer's state |
@@ -105,6 +112,7 @@ is the design on paper that preceded the code.
 | | [transfer-index](transfer-index.md) | Transfers are indexed by reference, once a round |
 | | [shared-signatures](shared-signatures.md) | One signature for a signer's batch, and why twice etcd's writes is out of reach |
 | | [one-lying-node](one-lying-node.md) | What every node and client checks, so that one lying ledger node is harmless |
+| | [lying-follower](lying-follower.md) | Why a replica with a live leader believes no other member |
 | [one-history](one-history.md) | Lineages, claims and introductions |
 | | [history-agreement](history-agreement.md) | Signatures, reported roots and client marks |
 | | [history-scrub](history-scrub.md) | Repairing frames from peers |
@@ -130,6 +138,7 @@ is the design on paper that preceded the code.
 | Testing | [ledger-simulation](ledger-simulation.md) | A seeded simulation that checks each message, proven by planted bugs |
 | | [audit-soundness](audit-soundness.md) | Monte Carlo tests of the tail bounds, the faults that they found, and what remains |
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
+| | [fault-check-final](fault-check-final.md) | The last independent check of rules 4 and wire 3: seven finds, and which failures were overload |
 | | [fault-check-fast-paths](fault-check-fast-paths.md) | Four probes of the fast paths, budgets, datagrams and maintenance, and what they found |
 | | [test-networks](test-networks.md) | Why five places still assemble a network, and what they share |
 | | [fault-check-rules-4](fault-check-rules-4.md) | An independent check of the promises and the changed checkers after rules 4 and wire 3 |
@@ -142,11 +151,13 @@ is the design on paper that preceded the code.
 | | [single-machine-runs](single-machine-runs.md) | Every scenario and variants of the reference on real processes, with each failure |
 | | [real-machine-runs](real-machine-runs.md) | What each step from 26 machines to 1,000 exposed |
 | | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, stage by stage, beside its limit |
+| | [trials-and-machines](trials-and-machines.md) | What the trials lacked of real machines, and what the judges counted wrongly |
 | | [full-scale](full-scale.md) | Runs of three epochs with every fault, on real machines |
 | | [honest-judge](honest-judge.md) | Loss counts what was assigned, and the simulator counts the traffic itself |
 | | [unlisted-adversaries](unlisted-adversaries.md) | Droppers and cartel tactics devised from the manual alone |
 | | [trial-cost](trial-cost.md) | The processor time of the trials |
 | | [first-release-figures](first-release-figures.md) | The benchmarks of version 1 |
+| | [earlier-figures](earlier-figures.md) | The benchmarks that were not repeated on the published commit |
 | | [rules-3-figures](rules-3-figures.md) | The audit's trials before the counting juries |
 | | [version-2-costs](version-2-costs.md) | What version 2 cost in speed and memory |
 | | [delivery-check](delivery-check.md) | What the delivery fixes cost, and their checks under load |

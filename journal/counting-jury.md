@@ -87,7 +87,7 @@ The search among honest relays keeps that half empty. Making it yield sooner (`s
 
 ## Results, and what is left
 
-[The guarantees](../docs/guarantees.md#other-droppers) have the figures. Path faults are ejected two to three times as often as under rules 3 when many relays drop at once,
+[The benchmarks](../docs/benchmarks.md#other-droppers) have the figures. Path faults are ejected two to three times as often as under rules 3 when many relays drop at once,
 but far less often than the 97% that was the aim. At full scale `mixed-60` fell from 98% to 94%, in only three runs: a loss of exactly 10% leaves the follow-up too short a window.
 
 - **[Short epochs lost a case](bugs/short-epochs-hide-partial-downtime.md).** At `T` = 40 s a relay that declares gaps and recognizes relays is no longer ejected (0 of 4, against 8 of 8). The sentinel's records

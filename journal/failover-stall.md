@@ -46,7 +46,7 @@ The wrong guess was the new pacing of dials under overload.
 The dials of a backup now have their own 16 slots, and that backup hangs as soon as a handshake outlasts its slot timeout with no other accepted: 0.5 s, or longer while all of the client's
 handshakes are slow. My first version used that timeout for a primary too. But a primary's hanging counts as its loss, and a busy honest relay may queue a handshake for 2 s.
 
-With three freezes a run, the p99 is now 2.0 to 2.1 s, and befb9ec's 2.9 to 3.5 s: [benchmarks](../docs/benchmarks.md#overload-and-failover).
+With three freezes a run, the p99 is now 2.0 to 2.1 s, and befb9ec's 2.9 to 3.5 s, at 1693544f. The [benchmarks](../docs/benchmarks.md#overload-and-failover) have later runs.
 
 ## After a kill
 
@@ -55,3 +55,19 @@ They spend 5 to 50 ms until the connection closes, and the rest in the queue for
 The publisher's latency budget, which raised the p99 of every delivery to 15 ms, may explain a part; that was not measured apart.
 
 One pass fewer through the event gate for each dial gained nothing (62, 81 and 98 ms, against 58, 62 and 74 ms, with three kills a run), and was not kept.
+
+**That difference came from measuring one kill a run.** The subscribers of a stream share its messages, so the p99 of one kill says mostly whether a message was published near it. A later comparison had six kills of a tenth of the
+relays in each run, 5 s apart, with `failover.toml` at three times its rate: about 1,800 stalls a run. Both versions logged their link events, and alternated on an idle machine. One run of befb9ec was lost to a bug in my script.
+
+| ms | befb9ec | d41d9802 |
+|---|---|---|
+| Stall, p99 | 66; 69 | 65; 68; 76 |
+| Stall, p50 | 11; 11 | 16; 13; 17 |
+| From the kill to the close, the median of each kill | 7 to 13 | 7 to 11 |
+| Then in the queue for a dial | 4 to 23 | 0 to 17 |
+| Then the handshake | 11 to 22 | 11 to 19 |
+| From the kill to the backup's acknowledgement, the p99 of each kill | 43 to 92 | 44 to 94 |
+| Any delivery, p99 | 8; 9 | 15; 15; 16 |
+
+So the failover is as fast, and the stall has the publisher's [latency budget](latency-budget.md) on top, as every delivery does. The queue and the handshakes are the CPU time of two processes with 150 dials each. Their profile is flat:
+TLS 18%, the socket 12%, and the decoding of routes 3%. Nothing was changed.

@@ -24,8 +24,8 @@ So it has four new [probes](../docs/robustness.md#probes).
 |---|---|
 | With the ledger paused for 40 s, a shared packet loss put 13 of 14 relays into maintenance. Each counted the others in a query before its transaction, and all read 0 | Fixed in 388b65e8: the ledger applies the limit |
 | A relay that restarted on an old disk stayed in maintenance, because only a file said whose it was | Fixed by the same commit |
-| One slow offer keeps a client from TLS | Reduced in ea1cbd15, and [open](bugs/slow-offer-defers-tls.md) |
-| A ledger outage at the activation of rules 4 is listed as unpaid time | [Open](bugs/outage-at-activation-is-unpaid.md). It failed both upgrades from befb9ec that reached the checks of money. The rules of pay are unchanged since 95a78f24 |
+| One slow offer keeps a client from TLS | Reduced in ea1cbd15, and [fixed](bugs/fixed/slow-offer-defers-tls.md) later |
+| A ledger outage at the activation of rules 4 is listed as unpaid time | [Fixed](bugs/fixed/outage-at-activation-is-unpaid.md). It failed both upgrades from befb9ec that reached the checks of money. The rules of pay are unchanged since 95a78f24 |
 | On a busy host four of five networks never reached the checks of money. `readMoney` compared `runway_ms`, which falls with each round | A fault of the checker, fixed in c99e3bcb. Every other field is still compared |
 | `gaps` reported a certain gap after a key replacement (seed 910132, `--faults 130`). The publisher learned of the new key about 10 s after the relays, while a ledger node was cloned. It published 101 lines that no relay took, and recorded its end after them | The gap was true, and the publisher exited with "not confirmed", so P9 held. A key replacement is thus free of gaps only after a successful `Close`. The check is unchanged, and will report this again |
 | A replaced key could not report a 12 s outage, because the replacement came just before the late seal | Within P8: it costs the pay for that time. The probe ignores `fee_unpaid` for the keys that it has replaced |

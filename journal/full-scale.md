@@ -9,9 +9,16 @@
    workers does the storm of dials after a publisher's loss need?
 3. Does the full size keep every promise for three epochs, and how long does an ejection take? A tenth on 14 workers missed messages under the faults, and on 18 did not, so it gets 180.
 4. Do 500,000 devices join one stream within 60 s, and does a tenth of the network deliver all of the `published` load? The first needs 85 GB, and the second about 1.7 million packets a second.
+5. Why do droppers with path faults stay, why is a publisher slow to restart, and where does the CPU time go when packets cross real links? A tenth showed all three, and one busy machine none. It runs with profiles,
+   and with four more of those droppers in place of random ones.
+6. Do [longer timeouts after slow answers](crowded-hosts.md) end the collapse of one stream's crowd? One machine reproduced a limit of packets, but the hosts had run out of CPU time. 18 workers with 12,500 devices each answer that,
+   with the old code as the control.
+7. Do the changed publisher, subscriber, link test and receipts hold under the faults, before the full size is paid for? A tenth, with the faults within 540 s.
+8. With [the changed audit](trials-and-machines.md), does the full size keep every promise? The same machines then repeat the two runs beyond the brief, so that all figures are of one commit.
+9. That run overloaded the counter with the first epoch's receipts, and joins waited meanwhile. Does sending them through the grant's issuer again end both? One host takes the receipts of the whole network, so only the full size shows it. The first 780 s suffice.
 
 ## Every attempt
-All are single runs on VMs of 4 cores. [docs/full-scale.md](../docs/full-scale.md) has the results of the last three.
+All are single runs on VMs of 4 cores. [The benchmarks](../docs/benchmarks.md#the-main-job) have the results of those at a050a4fd.
 
 | Commit | Machines | Run | Outcome |
 |---|---|---|---|
@@ -23,9 +30,16 @@ All are single runs on VMs of 4 cores. [docs/full-scale.md](../docs/full-scale.m
 | b592e3c0 | 196 | Full size, three epochs | Below. Of 202 machines I left out the 6 with the most stolen time, and gave the ledger and the issuers ones with none; during the run those lost 13 to 18% anyway. |
 | 0faadd22 | 145 | A tenth at the `published` load | Every message arrived. I collected the results 25 s early, so the report lists the machines as unfinished. |
 | 0faadd22 | 45 | 500,000 devices, one stream | They joined in 58 s, and then the workers collapsed. |
+| 77964582 | 22 | A tenth, three epochs, more path faults | 6 of 15 visible droppers ejected, and 1,906 messages missed. It showed [what the trials lacked](trials-and-machines.md), and [why a publisher starts slowly](publisher-start.md). |
+| d55758c0; 77964582 | The same | 225,000 devices, one stream | Both delivered everything, with a p99 of 0.8 s. The control did not collapse, so this size proved nothing. |
+| 1f244bac | 46 | 500,000 devices, one stream | All messages arrived, but with a median of 15 s. |
+| f93c493d | 22 | A tenth, the faults in 540 s | 8 of 15 million messages lay in reported gaps of one stream, which then had no reachable honest relay. The judge excused only 3. No slow restart, and no honest relay in maintenance. |
+| a050a4fd | 196 | Full size, three epochs | [Below](#the-second-run-of-three-epochs). Of 200 machines I left out the 4 with the most stolen time. |
+| a050a4fd | 145 and 46 of those, at once | The `published` load; 500,000 devices | Both exit with 0. The crowd never became congested. Whether the narrower search or quieter machines did that is not known. |
+| 47aab58d | The same 196 | Full size, the first 780 s, without the later faults | 464 of 237 million messages missed, 459 of them excused, so it exits with 1. The settlement took 1,438 ms; not traced. |
 
 ## Where the time went
-Seconds from the stage's start, in the full run. The columns and limits are those of [where-the-time-goes](where-the-time-goes.md#the-table), whose figure is in parentheses.
+Seconds from the stage's start, in the full run at b592e3c0. The columns and limits are those of [where-the-time-goes](where-the-time-goes.md#the-table), whose figure is in parentheses.
 
 | Stage | Limit | Half | 90% | Last | Machines | Computing | Sending | Disk | Stolen | Idle | Why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -56,10 +70,10 @@ timers for the delay between sites. In the 20 s before the traffic, devices used
 
    The whole run drew only 25 screenings and 212 juries. The likely cause of the late juries is a pool that real traffic drains faster: receipts took 15% of the audit's messages, and reports and calls 11%. The trials also omit the loss of publishers and
    issuers. Neither is shown; comparing the two by kind of message comes next.
-3. **A restarted publisher needs 5 to 8 s** when a tenth of the relays restart with it. Its log says that the ledger had not registered the run for 5 s. Not traced.
+3. **A restarted publisher needs 5 to 8 s** when a tenth of the relays restart with it. Its log says that the ledger had not registered the run for 5 s. It [waited behind its own handshakes](publisher-start.md).
 4. **The loss of a publisher makes each subscriber dial every relay of its stream,** since one of them might have the messages. A tenth of the publishers caused 10,000 handshakes a second in a tenth of the network. Real devices have their own processors; the
    simulator's share them, so joins waited.
-5. **22 relays, 16 of them honest, entered maintenance** on five machines, 13 on one. Their test measured 6% of retransmissions. That an overloaded tunnel caused those is inferred.
+5. **22 relays, 16 of them honest, entered maintenance** on five machines, 13 on one. Their test measured 6% of retransmissions. A path that stalls [reproduces that](bugs/fixed/delay-starts-automatic-maintenance.md).
 6. **Two records waited 259 s** behind a follow-up jury. The court does that on purpose, for a record that cannot eject; the simulator's judge counts it.
 7. **One stream with 500,000 devices did not recover from its own lateness.** Each message wakes 12,500 devices on a worker at once. The run's 100,000 deliveries a second should take 60 of the 160 cores. Instead the workers made 20,000 handshakes
    a second, and 13 juries were drawn against honest relays, none of which was ejected within the 120 s. It needs a reproduction on one machine.
@@ -69,3 +83,37 @@ It counted every missing message, although P9 permits a gap while no reachable r
 published, and reported 266,742 silent skips under overload, where the load generator leaves messages out. A review had predicted that. Payloads now carry a count.
 
 Wrong guesses: that the slow joins came from the issuers' queues, or from a gate that a process's devices share. The workers' own progress lines showed that they were saturated.
+
+## The second run of three epochs
+At a050a4fd, with b592e3c0's figure in parentheses.
+
+| Stage | Limit | Half | 90% | Last | Machines | Computing | Sending | Disk | Stolen | Idle | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start 6,000 relays | 2 | 10.6 | 11.0 | 11.1 (11.9) | Ledger | 22% | 26% | 0% | 8% | 43% | No tail |
+| Stake them | 0.5 | 2.4 | 2.7 | 3.0 (4.7) | Ledger | 37% | 27% | 1% | 8% | 27% | No tail |
+| Create and assign the streams | 1 | 15.1 | 15.4 | 15.8 (19.6) | Ledger | 23% | 22% | 0% | 8% | 47% | No tail |
+| Start publishers and issuers | 1 | 0.9 | 1.4 | 8.3 (9.1) | Ledger | 41% | 28% | 0% | 7% | 24% | An issuer host with 30% stolen |
+| Connect 2 million devices | 60 | 63.0 | 65.2 | 68.2 (69.2) | Issuers | 24% | 25% | 0% | 17% | 33% | A worker with 44% stolen |
+| Carry the traffic | 32 cores | | | 160 cores (188) | Workers | 15% | 24% | 0% | 10% | 50% | |
+| Eject a random 10% dropper | 94 | 247 | 331 | 509 (378) | Issuers | 10% | 10% | 0% | 11% | 69% | Three took about 500 s; not traced |
+| Eject any visible dropper | About 700 | 266 | | 16 never (32) | | | | | | | See below |
+| Settle an epoch | 0.07 | 0.51 | | 0.57 (0.73) | Ledger | 10% | 15% | 0% | 6% | 69% | Not split |
+| Export, check and verify | 1 | | | 60 (62) | Ledger | 13% | 15% | 0% | 5% | 68% | 19 s of verification |
+
+Devices take 103 of the 160 cores, and relays 40. A profile of one worker had 27% of the subscribers' time in Go's scheduler, and 13% in signatures. The tunnel took another third on top.
+
+1. **Receipts sent straight to the counter made things worse.** They were meant to halve their messages. After the first epoch the counter's host was saturated, with up to 41% stolen. Receipts were 840,000 messages in five minutes, against 115,000 after the second epoch, and
+   1.12 million in all, against 782,000 before. Joins that began at about 690 s waited for up to three minutes; their path to that overload is inferred from the time. The design's review had named this risk, and a tenth of the size could not show it. 47aab58d removes it; 7fbc2c03 has it.
+   Without it, the first 780 s had 294,000 receipts after the epoch's end, which were over by 760 s, and later joins had a p99 of 0.7 s. The counter's host again lost up to 48% to other guests. In the same span the earlier run had missed about 8,500 messages,
+   and this one 464. By that difference three epochs would be near 0.95%, which is an estimate.
+2. **133 of 149 visible droppers had their outcome,** against 116 of 148 by [a slightly different judge](trials-and-machines.md#the-judges). The trials say 97%. Of the 16:
+
+   | Droppers | What happened |
+   |---|---|
+   | 7 | Late, or silent for some subscribers. A first jury sat by 490 s, and one to three follow-up juries did not eject. |
+   | 4 | They skip in runs, or on old subscriptions, and got no jury. Two were never accused. |
+   | 2 | Silent on old subscriptions. Their first jury sat for 750 to 900 s, and confirmed nothing. |
+   | 3 | They close subscriptions with old keys, and so failed 95% of their deliveries. Their juries had 48 messages a seat, and most seats abstained. In the earlier run two of three such relays were ejected. |
+
+3. **Random droppers took longer:** p50 247 s against 218, and the slowest 509 s against 378. No dropper was slashed in either run.
+4. The slow restart, the false maintenance and the former counter's claims did not recur.

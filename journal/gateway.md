@@ -84,7 +84,7 @@ The gateway added 1.4 to 2.6 ms at p99, against a target of 2. The guess was the
 So the collector is not the cause. The messages of a clump pass one by one through the gateway's formatting and the server's routing, at 2 to 3 µs each, and then the client's parsing of the headers. The
 hottest stream's hold had 400 messages, and a stall of any process makes a clump too. On a `net.Pipe` the first two steps could not even overlap. The buffer alone gained 0.1 ms at p50 and nothing clear at p99; the limit was not run alone.
 
-The prototype ended a hold with the first batch that opened beyond 24 KiB, so at about 33 KiB on that stream (computed). The final code ends it in the round after 32 KiB, which saves a signature, and was not timed on an idle host.
+The prototype ended a hold with the first batch that opened beyond 24 KiB, so at about 33 KiB on that stream (computed). The final code ends it in the round after 32 KiB, which saves a signature, and on an idle host at 77964582 added 1.56; 1.64; 1.69 ms at p99, at 104,800 messages a second in 212 to 218 MiB.
 
 ## Known costs
 

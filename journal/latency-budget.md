@@ -61,6 +61,20 @@ The publisher of one stream with 20,000 clumped messages a second, in µs for ea
 
 Holds alone gained that publisher nothing, which was the second wrong guess: it still woke every 1.5 ms to sign, and made three calls and a wake-up for each write.
 
+### With holds that end at 32 KiB
+
+That publisher takes **1.03 times nats.go's CPU time, and misses the target of 1**: the mean of 27 pairs of runs on idle machines, from 0.95 to 1.14 (`bench-peers --only clients --client-cases clumped`). In a profile on a shared host:
+
+| Share | Work |
+|---|---|
+| 27% | The scheduler, mostly for the generator's own sleeps |
+| 26% | Five writes for each hold, a quarter of that in TLS. nats.go has one connection |
+| 17% | Hashes and signatures: 44 µs for each signature after a sleep |
+| 7% | Allocating frames, probably page faults of a history that still grows |
+
+Signing a hold's batches together, with warm caches, was built (commit 185a6998) and removed. It gained 7% in 18 alternating runs on a busy host, whose results ranged over 40%, and 1% on an idle one: 1.03 times
+nats.go against 1.04, in nine pairs each. Larger holds would meet the target, at the cost of the gateway's delay. Writing on the caller's goroutine would save a wake-up for each hold, about 3% by the profile, but one publishing goroutine could then no longer use a second core.
+
 ## Costs
 
 - A busy stream's median delay rises from about 1 to 7 ms, and its p99 by 8.5 to 9.5 ms.

@@ -62,10 +62,10 @@ Two later changes, on a shared machine with the state restored before each of fo
 **The target of 250 ms is missed for the settlement.** What is left is flat, and waits for memory. In ms: charging the streams 400, encoding and hashing 23 MB 135, a review that falls on the same seal 100, and
 four passes over the relays and the start of the next epoch 190. A snapshot's capture takes 255.
 
-| Option, none built | Pause (computed from the profile) | Why not |
+| Option | Pause (computed from the profile) | Why not |
 |---|---|---|
 | Tune further | About 550 ms | |
-| Charge streams on every core | About 270 ms at any number of cores | The passes over the relays, the carried rounding, the hash and the write stay serial |
+| Charge streams on every core, [built later](#on-every-core) | About 270 ms at any number of cores | The passes over the relays, the carried rounding, the hash and the write stay serial |
 | Compute the charges ahead, and check them at the boundary | About 270 ms | The rounding makes each stream depend on all earlier ones |
 | Slices, with the ledger's time held at the epoch's end | About 200 ms | See below |
 
@@ -92,3 +92,23 @@ Moving the review to the next seal would save 130 ms in the benchmark, whose rou
 
 A review by a model that wrote none of this saw no way to 250 ms in much less than the slices' 400 lines, and advised against a path through the money code that no network under 50,000 streams would ever run.
 Letting only transfers overtake a settlement would improve the probe and nothing else. After an outage, `maxMovementsPerSeal` already keeps a seal to one settlement at this size.
+
+### On every core
+
+Only the rounding makes a stream depend on the earlier ones. Groups of 2,048 streams are therefore measured in parallel, rounded in order on one core, and listed in parallel. The budgets' funding, the passes over the relays,
+a review's scans and the encoding of the charges are divided likewise. No rule changed: the released digests hold, 160 random histories of rules 3 and 4 gave the same digests as before, and a test compares groups of 1 and 3 records with the default.
+
+| 400,000 streams, ms | Before | After (90eeaf21) |
+|---|---|---|
+| Idle, 32 cores: one run each, the median of three settlements | 722 | 506 |
+| Idle, `GOMAXPROCS=4` | | 421 |
+| Five cores of a busy machine, alternating | 881; 1,230; 909 | 560; 631; 515 |
+| The longest reveal in those runs, which is 110 against 112 when idle | 86; 84; 89 | 128; 157; 118 |
+
+Two steps were timed apart, on a busy machine of 17 cores. The groups, the budgets and the relays' passes took 1,170 ms to 678. The court's sum of unconfirmed traffic, the sponsors' pay, the encoding and a rounding without branches took that to 603.
+
+**The target of 250 ms is still missed,** and the change added 300 lines. What stays on one core, in ms of that busy machine: the rounding 110, paying the relays 90, two passes for the event's size and the other events 60, and the hash 20.
+A node also computes the payments' root, and writes 23 MB. Slices remain the only design that reaches the target.
+
+- **Wrong guess: 270 to 300 ms, and less with more cores.** 32 cores were slower than 4. That is untraced. The rounding reads what other cores have just written, and each core that records the sponsors' pay reads every charge.
+- **Wrong guess: that mispredicted branches were half of the rounding.** Removing them gained about a tenth, which is within the noise.

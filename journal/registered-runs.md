@@ -70,13 +70,44 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 - A publisher that closed while its registration above a restore was unanswered recorded a certain end, which hid the runs of the lost history.
 - A resumed subscription that reached no relay before the closure ended without a gap.
 
-The last two showed in 3 of 240,000 histories. After their fixes 600,000 further ones had no violation. The checker finds 15 planted bugs, but
-not a relay that omits a subscriber's cursor, which a test of `test/datapath` covers.
+The last two showed in 3 of 240,000 histories. After their fixes 600,000 further ones had no violation.
 
 With routes in the stream, 750,000 histories of three profiles had no silent loss, and one [needless gap](bugs/fixed/start-at-empty-relays-gives-gap.md); two more needless gaps were a
 [repair that preceded the backfill](bugs/fixed/repair-precedes-backfill.md). A new check, that a superseded publisher has a successor, then found
 [one bug that is fixed](bugs/fixed/restart-yields-to-crashed-run.md) and [two](bugs/fixed/provisional-start-yields-to-earlier-run.md) [more](bugs/fixed/restore-during-takeover-stops-both.md), fixed later.
 With that fix, 450,000 further histories of all four profiles had no silent loss or needless gap.
+Later seeds found a [confirmation that never ended](bugs/fixed/gap-between-generations-blocks-confirmation.md), in 2 of 125,000 histories.
+
+### The earlier models' counterexamples
+
+Two models preceded the code, one of them with a fence at the relays. The simulation finds each rule that they refuted, as one of its 31 planted bugs.
+
+| Refuted rule | Planted bug |
+|---|---|
+| An overlap ends once a majority, all but one, or all of the earlier run's relays have acknowledged the new one; or all of the present route | `fence-majority`, `fence-all-but-one`, `fence-all`, `fence-only-last-route` |
+| A relay's disk keeps that fence | `fence-all`: relays have no disk here, so each restart loses it |
+| Only the predecessor may still confirm | `only-predecessor` |
+| An empty run ends exactly | `certain-empty-run` |
+| A restore adds no run, or admits earlier generations | `restore-adds-no-run`, `restore-keeps-generation` |
+| A provisional run's gap stops at its generation, or starts at a provisional head | `short-provisional-gap`, `gap-from-provisional-head` |
+| A provisional run follows the last known one | `provisional-after-known` |
+| No renumbering, or none for a subscriber's cursor | `no-renumbering`, `no-subscriber-cursor` |
+| A restart continues offline, from a state directory that was rolled back | `continue-from-directory` |
+| Any state directory proves its last run dead | `shared-lock-id` |
+| A stale read renews a lease | `stale-read` |
+| Only the ledger knows ends; no end follows a closure | `no-end-from-relays`, `no-end-after-closure` |
+| A resumption without a run ID confuses two provisional runs | `short-provisional-gap`. No resumption has a run ID here: the gap through the end of a provisional generation precedes its first message, and is what protects the cursor |
+
+Four more variants of the models changed the promise, not the protocol. Three owe every message that is *confirmed* after a subscription's start, and one a gap before *any* later frame, also of the old run. No fault of a core corresponds to them: P9 owes
+messages by their position or publish time, before a later position.
+
+`provisional-after-known` and `no-subscriber-cursor` stop delivery, and a gap satisfied the checker. A history with all faults therefore ends with an outage of the ledger, after which a message must reach every subscriber.
+
+## Idle subscriptions
+
+`strace` followed `subscribe` for ten epochs of 20 s on a devnet. With a running publisher it connected to one relay, once, and otherwise only opened the UDP socket that renews its ticket. **Without a publisher it still replaces its backup periodically,**
+with 11 and 16 dials in that run (an ended stream, and a new one): the interval doubles up to the retention time over twice the number of relays, which is 2 minutes for five relays and the default epoch. That is kept. Its two relays may be cut off from a new publisher, or conceal it, and it must
+reach every other before they evict the messages.
 
 ## Options
 

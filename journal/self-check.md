@@ -36,6 +36,29 @@ The higher rate buys no speed, as I had expected it to, only fewer false entries
 replaced the test's failing case with a weaker one. A review refused that. Only a sample that opened over 6 s after the first skip now decides, and no burst enters: 0 of 200 at 1 s and at 6 s. The median at 10% rose from 24 to 29 s, and the p99 from 58 to 60 s.
 A total loss on a fast stream is not seen at all: it looks like silence, which needs a control.
 
+### Fewer, longer samples
+
+The samples were a quarter of an idle relay's CPU time: two handshakes, a ticket and a dozen wake-ups for 4 batches. They need not hide from their target, so they can be long, and open at bounded intervals.
+In the model, with 300 trials of a 10% loss that starts after 60 to 350 s. *Slow* is the 30 streams above, *mixed* 8 of them and one of 3 messages/s, and *fast* one of 20. The times are the median and the p99, in seconds.
+The last two columns count the runs of 10 epochs on the slow streams that entered: at 1% on all, and at 30% on one stream.
+
+| Samples | Slow | Mixed | Fast | 1%, of 40 | One stream, of 20 |
+|---|---|---|---|---|---|
+| 4 messages every 2.5 s, Poisson (before) | 28, 52 | 20, 44 | 18, 43 | 1 | 2 |
+| 24 every 12 s, Poisson, and 32 times that rate after a skip | 36, 107 | 24, 69 | 21, 42 | 4 | |
+| The same at bounded intervals | 37, 86 | 24, 54 | 20, 26 | 6 | |
+| 32 every 12 s; after a skip, 4 every 160 ms | 29, 60 | 18, 44 | 15, 30 | 6 | 18 |
+| That, with each skip weighed by the open windows of both kinds | 40, 68 | 26, 49 | 22, 35 | 0 | 1 |
+| The same with a threshold of 2.5% | 35, 64 | 22, 43 | 18, 31 | 0 | 4 |
+| A long sample's weight falls to 0 while the short windows fill | 35, 65 | 24, 46 | 21, 34 | 0 | 2 |
+| The same, one message later, which is when a skip shows (chosen) | 32, 63 | 23, 44 | 20, 34 | 0 | 2 |
+
+No burst of 6 s entered, in 200 trials each on the slow and the mixed streams. A real relay that skipped 10% left after 18 s.
+
+**Wrong guess.** The fourth row looked as good as the first, because both kinds of sample counted the same loss. A review asked for the last column, which showed it.
+
+**The price** is 2 to 4 s at the median, and 11 s at the slow streams' p99. On a fast stream there are a fifth as many windows, so a loss that comes in short runs is seen later; that was not measured. [The gain](idle-relay.md#second-pass) is 20 µs a delivery.
+
 ## The link
 
 | Option | Verdict |
@@ -61,9 +84,35 @@ A witness that refuses while its own host retransmits would keep a network-wide 
 **Does packet loss convict?** Not in my runs. With the feature off, a loss of 10% opened no case in 330 s, at 5 and at 200 messages/s of 1,000 bytes: nor did 40% at 50 messages/s. With a 5 s deadline and no delay on the path, TCP probably repairs most of it in time; I did not measure the lateness.
 The kernel had no netem, so a long path, on which that loss limits a connection to about 80 kB/s, was not run. A relay with only slow streams may thus leave although it would have been safe. It returns 5 s after its link does.
 
+### Delay is no loss
+
+**Wrong guess.** I wrote that a busy process causes no retransmission. A busy host does: its tunnel or its virtual processor stalls, and 16 honest relays [left at full scale](bugs/fixed/delay-starts-automatic-maintenance.md).
+A tunnel in user space with a round trip of 70 ms, which holds all packets for 0.8 s of each 1.5 s, reproduces it: the relay measured 11% and left after 41 s. Reordering was not run, for lack of netem; its retransmissions are duplicates too.
+
+| Option | Verdict |
+|---|---|
+| Subtract the duplicates that the peer reports (DSACK) | Chosen. It also removes the retransmission of a Ping whose Pong was lost. A path that strips SACK keeps the fault |
+| Count a ping once, and only if the count stays up | Chosen. One outage is otherwise as many losses as the backoff has steps, and a report of a duplicate comes one ping late |
+| Two lossy checks in a row | Chosen: a burst under the allowance must cost no pay, as with skips |
+| No test while the relay has a queue delay | Rejected. A sleeping relay gets the processor when the tunnel does not, and a busy host would have no protection |
+| New witnesses for the second check | Rejected: colluders could repeat the draw |
+
+The three were not measured apart. Single runs, on a busy machine:
+
+| Fault | Before | Now |
+|---|---|---|
+| Stalls | Left after 41 s | Stays for 165 s, and measures 0, twice |
+| 30% on the subscribers' paths | Stays | Stays |
+| 10% of the sent packets | 8 s and 12 s | 24 s and 35 s |
+| 40% of them, at 50 messages/s | 35 s | 73 s |
+| 10% of the received packets | 19 s | 35 s |
+| 10% of the sent packets, with a round trip of 70 ms | Not run | 57 s |
+
+None had a case, and each that left returned within 22 s of the repair.
+
 ## Cost
 
-At 50 deliveries/s, six relays with the self samples used 0.28% to 0.34% of a core, and six without 0.17% to 0.21%. That is 3 ms for each sample, three times my estimate. The history checker, with 14 relays under
+With a sample every 2.5 s, at 50 deliveries/s, six relays used 0.28% to 0.34% of a core, and six without samples 0.17% to 0.21%. That is 3 ms for each sample, three times my estimate. The history checker, with 14 relays under
 kills, pauses, partitions and publishers' restarts for 22 epochs, caused no entry.
 
 ## Droppers
@@ -75,3 +124,7 @@ ejected: after a median of 162 s for skips, against 130 s for a plain dropper, a
 At first each daemon read the number of relays in maintenance, after a random delay, and then entered. A fault check paused the ledger for 40 s during a loss that all shared, and 13 of 14 relays entered together: all had read 0.
 A file in the data directory said whose maintenance it was, so a crash, an empty disk or a restored ledger left a relay away for good. `SetMaintenance.is_automatic` now lets the ledger check the limit and keep that mark,
 which deleted the query, the delay and the file.
+
+## Figures of the first link test
+With the feature off, a relay that skipped 10% was slashed by half after 164 s. The samples cost 0.12% of a core and 2 MB, on six relays with them and six without, at 50 deliveries/s each. With a single check, colluders
+with 15% of the stake could forge a fault of the link with a probability of 2e-5 in an epoch.

@@ -37,7 +37,7 @@ Runs of 4 s on an idle machine; compare within a set.
 | B | That, with one key for each client | 34,948; 38,742; 42,799 | 172; 166; 153 |
 | B | That, with batches of 128 | 30,023; 37,721; 41,924 | 190; 161; 150 |
 
-**The Merkle path was chosen, and the target is missed.** [docs/benchmarks.md](../docs/benchmarks.md) has the present figures.
+**The Merkle path was chosen, and the target is missed.** [docs/benchmarks.md](../docs/benchmarks.md) has the present figures, and [vector-signatures](vector-signatures.md) the later work.
 
 - The aggregate is faster, at 1.5 times etcd on the default workload, and misses the target too. Its further gain goes only to a process that holds many accounts' keys. It puts a custom signature scheme into the history for ever.
   A record no longer verifies by itself, so the machine and its snapshots must keep the last group. And racing copies can write 4 kB of its header for one fee.

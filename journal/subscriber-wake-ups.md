@@ -44,3 +44,6 @@ That is 1.25 times nats.go for each message, so **the target of 1 is missed.**
 | Switch to the application as a coroutine | The reader would stop for as long as the application works, as it does now, and for all streams. |
 
 With `site_rtt_ms`, the simulator delays each segment by a Go timer in the device's process. Its figures for devices include that wake-up.
+
+A later profile, of 500 streams on a busy machine, had the signature at 26%, the scheduler at 16%, the reads at 12%, the core at 6% and the timer of unread links at 3%. On a cluster's worker the scheduler had 27%, and that timer about 3%.
+A longer limit than 10 ms would save most of the timer's share in a process with many subscriptions, and nothing on a device with one. It was not built, and **the target is still missed.**

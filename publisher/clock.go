@@ -5,10 +5,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/stream/publishercore"
 )
 
 // ledgerTimeout is how long a publisher with cached routes waits for the ledger before it starts without it.
@@ -17,18 +21,44 @@ const ledgerTimeout = 2 * time.Second
 // maxStatusAge exceeds the age of the ledger's last stated time while the view is connected.
 const maxStatusAge = 30 * time.Second
 
-// waitForNetworkTime returns once the ledger has answered, or after ledgerTimeout if there are cached routes.
+// waitForNetworkTime returns once the ledger has answered, or after ledgerTimeout if there are cached routes. If a majority of the
+// members answers, a watch may still be failing over from a silent one, so the limit is ProgressTimeout, as for a run's requests.
 func (p *Publisher) waitForNetworkTime(ctx context.Context) (usesCache bool) {
 	if _, err := p.view.WaitUntilReady(ctx); err != nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, publishercore.ProgressTimeout)
 	defer cancel()
+	p.tasks.Go(func() {
+		if !p.probeLedgerMajority(ctx) {
+			cancel()
+		}
+	})
 	if _, err := p.view.WaitUntil(ctx, func(*view.Snapshot) bool { return p.view.IsConnected() }); err != nil {
 		p.config.Logger.Warn("the ledger does not answer; using cached routes and the relays' time")
 		return true
 	}
 	return false
+}
+
+// probeLedgerMajority reports, after ledgerTimeout, whether a majority of the ledger's members has answered in that time.
+func (p *Publisher) probeLedgerMajority(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if retry.Sleep(ctx, ledgerTimeout/2) != nil { // An ordinary start has ended by then, and sends no probe.
+		return false
+	}
+	var answerCount atomic.Int32
+	members := p.config.Ledger.Members()
+	for _, member := range members {
+		p.tasks.Go(func() {
+			if _, err := p.config.Ledger.GetNodeStatus(ctx, client.ReplicaID(member.GetId())); err == nil {
+				answerCount.Add(1)
+			}
+		})
+	}
+	<-ctx.Done()
+	return 2*int(answerCount.Load()) > len(members)
 }
 
 // minClockCount keeps a single relay from choosing the median.

@@ -7,9 +7,13 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/view"
 )
 
-// ApplyRoute acts as if the ledger had sent route.
-func (p *Publisher) ApplyRoute(route *apiv1.StreamRoute) {
-	p.applyRoutes(&view.Snapshot{Routes: map[StreamID]*apiv1.StreamRoute{StreamID(route.GetStreamId()): route}}, nil)
+// ApplyRoute acts as if the ledger had sent routes in one update.
+func (p *Publisher) ApplyRoute(routes ...*apiv1.StreamRoute) {
+	snapshot := &view.Snapshot{Routes: map[StreamID]*apiv1.StreamRoute{}}
+	for _, route := range routes {
+		snapshot.Routes[StreamID(route.GetStreamId())] = route
+	}
+	p.applyRoutes(p.updateStreams(snapshot, nil))
 }
 
 // RemoveStream acts as if the ledger no longer had the stream.
@@ -77,4 +81,17 @@ func (p *Publisher) SimulatePause(duration time.Duration) {
 	p.pauses.mutex.Lock()
 	defer p.pauses.mutex.Unlock()
 	p.pauses.heartbeatAt, p.pauses.pauses = time.Now().Add(-duration), nil
+}
+
+// IsConnected reports whether the publisher's view has the ledger.
+func (p *Publisher) IsConnected() bool { return p.view.IsConnected() }
+
+// CloseAndGetServiceEnd closes the publisher, and returns the latest network time in its log of service.
+func (p *Publisher) CloseAndGetServiceEnd() time.Time {
+	_ = p.Close()
+	var endMs int64
+	for _, times := range p.state.service {
+		endMs = max(endMs, times.GetEnd())
+	}
+	return time.UnixMilli(endMs)
 }

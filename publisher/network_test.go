@@ -49,6 +49,10 @@ func startNetwork(t *testing.T) *testNetwork { return startNetworkWithEpochLengt
 
 func startNetworkWithEpochLength(t *testing.T, epochLength time.Duration) *testNetwork {
 	t.Parallel()
+	return startSerialNetwork(t, epochLength)
+}
+
+func startSerialNetwork(t *testing.T, epochLength time.Duration) *testNetwork {
 	ledger := ledgertest.Start(t, ledgertest.Config{EpochLength: epochLength})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)

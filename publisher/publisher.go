@@ -165,7 +165,7 @@ type Publisher struct {
 	drainingStreams map[*stream]struct{}
 	// removalError reports the first stream that left the ledger with unconfirmed messages.
 	removalError error
-	// snapshot has the routes that were last applied.
+	// snapshot has the latest routes, which applyRoutes gives to the streams.
 	snapshot *view.Snapshot
 	isClosed bool
 
@@ -222,8 +222,11 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
-	p.applyRoutes(snapshot, nil)
-	p.tasks.Go(func() { p.followRoutes(snapshot) })
+	ids := p.updateStreams(snapshot, nil)
+	p.tasks.Go(func() {
+		p.applyRoutes(ids)
+		p.followRoutes(snapshot)
+	})
 	p.tasks.Go(func() { p.sendReplacedSecrets(snapshot) })
 	p.tasks.Go(p.watchLiveness)
 	p.tasks.Go(func() { p.pauses.run(p.lifetime) })
@@ -245,7 +248,7 @@ func (p *Publisher) FindStream(name string) (StreamID, error) {
 	}
 	streams := listNamed()
 	if len(streams) == 0 {
-		p.selectStreams(name)
+		p.applyRoutes(p.selectStreams(name))
 		streams = listNamed()
 	}
 	if len(streams) != 1 {

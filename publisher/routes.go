@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -65,12 +66,13 @@ func (p *Publisher) checkStreamExists(ctx context.Context, name string) error {
 
 func (p *Publisher) followRoutes(previous *view.Snapshot) {
 	for snapshot := range p.view.Follow(p.lifetime) {
-		p.applyRoutes(snapshot, previous)
+		p.applyRoutes(p.updateStreams(snapshot, previous))
 		previous = snapshot
 	}
 }
 
-func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
+// updateStreams adds and removes streams, and returns the argument of applyRoutes.
+func (p *Publisher) updateStreams(snapshot, previous *view.Snapshot) (changedIDs []StreamID) {
 	changed, removed := snapshot.DiffRoutes(previous)
 	if previous != nil && snapshot.Status.GetLaunchTimeMs() != previous.Status.GetLaunchTimeMs() { // Every Route frame states it.
 		changed, _ = snapshot.DiffRoutes(nil)
@@ -80,7 +82,7 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 		p.hasCachedNames.Store(false)
 	}
 	if len(changed)+len(removed) == 0 {
-		return
+		return nil
 	}
 	// A name selects a stream only in Open and FindStream. A later stream of that name may have its own publisher.
 	selected := map[string]bool{}
@@ -95,7 +97,7 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	if hadCachedNames && !p.isClosed {
 		p.selectSuccessorsLocked(changed, removed, selected)
 	}
-	p.applyChangesLocked(changed, removed, selected, p.openedAt) // Open has asked for every stream that starts here.
+	return p.updateStreamsLocked(changed, removed, selected, p.openedAt) // Open has asked for every stream that starts here.
 }
 
 // selectSuccessorsLocked corrects the names that cached routes have resolved to a closed stream, unless it has accepted a message.
@@ -112,19 +114,20 @@ func (p *Publisher) selectSuccessorsLocked(changed []*apiv1.StreamRoute, removed
 	}
 }
 
-// selectStreams starts to publish the streams called name, if that is one of Config.StreamNames.
-func (p *Publisher) selectStreams(name string) {
+// selectStreams is updateStreams for the streams called name, if that is one of Config.StreamNames.
+func (p *Publisher) selectStreams(name string) (changedIDs []StreamID) {
+	if !slices.Contains(p.config.StreamNames, name) {
+		return nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if slices.Contains(p.config.StreamNames, name) {
-		routes := slices.DeleteFunc(slices.Collect(maps.Values(p.snapshot.Routes)), func(route *apiv1.StreamRoute) bool { return route.GetName() != name })
-		p.applyChangesLocked(routes, nil, map[string]bool{name: true}, time.Now())
-	}
+	routes := slices.DeleteFunc(slices.Collect(maps.Values(p.snapshot.Routes)), func(route *apiv1.StreamRoute) bool { return route.GetName() != name })
+	return p.updateStreamsLocked(routes, nil, map[string]bool{name: true}, time.Now())
 }
 
-func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []StreamID, selected map[string]bool, requestedAt time.Time) {
+func (p *Publisher) updateStreamsLocked(changed []*apiv1.StreamRoute, removed []StreamID, selected map[string]bool, requestedAt time.Time) (changedIDs []StreamID) {
 	if p.isClosed {
-		return
+		return nil
 	}
 	for _, id := range removed {
 		p.removeStreamLocked(id)
@@ -138,7 +141,27 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 			p.removeStreamLocked(id)
 		} else if isKnown || selected[route.GetName()] || protocol.MatchesAnyName(p.wildcards, route.GetName()) {
 			p.scopes[id], p.requestTimes[id] = scope, cmp.Or(p.requestTimes[id], requestedAt)
-			p.applyRouteLocked(id, route, p.requestTimes[id])
+			if changedIDs = append(changedIDs, id); p.streams[id] == nil {
+				p.streams[id] = p.newStreamLocked(id, route, p.requestTimes[id])
+			}
+		}
+	}
+	return changedIDs
+}
+
+// applyRoutes gives each stream its latest route, and yields to the runnable goroutines after one that has started dials. The handshakes
+// thus complete stream by stream, at the rate of this host's processors, and a silent relay delays no other. Started together, a thousand
+// would delay one another and the ledger's answers past their timeouts (journal/publisher-start.md).
+func (p *Publisher) applyRoutes(ids []StreamID) {
+	for _, id := range ids {
+		p.mutex.Lock()
+		linkCount := len(p.links)
+		if route := p.snapshot.Routes[id]; route != nil && p.streams[id] != nil && !p.isClosed {
+			p.applyRouteLocked(id, route)
+		}
+		hasDialed := len(p.links) > linkCount
+		if p.mutex.Unlock(); hasDialed {
+			runtime.Gosched()
 		}
 	}
 }
@@ -154,7 +177,7 @@ func (p *Publisher) closeUnusedLinks() {
 	}
 }
 
-func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requestedAt time.Time) {
+func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute) {
 	secret, err := p.deriveSecret(route)
 	if err != nil {
 		p.config.Logger.Error("the sponsor's service key is unusable, so the stream cannot be published", "stream", route.GetName(), "error", err)
@@ -166,9 +189,6 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requ
 		if endpoint.GetRelayId() != 0 {
 			links[protocol.RelayID(endpoint.GetRelayId())] = p.ensureLinkLocked(endpoint)
 		}
-	}
-	if p.streams[id] == nil {
-		p.streams[id] = p.newStreamLocked(id, route, requestedAt)
 	}
 	frame, err := wire.SignRoute(p.config.Key, p.config.Ledger.NetworkID(), p.scopes[id], &apiv1.Route{
 		StreamId: uint32(id), LedgerTimeMs: p.snapshot.Status.GetTimeMs(), RouteVersion: route.GetRouteVersion(), Relays: route.GetRelays(),

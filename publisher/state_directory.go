@@ -15,8 +15,7 @@ import (
 // stateDirectory keeps what a publisher needs to start without the ledger: its routes, and unreported service. Publishing
 // does not depend on it, so a disk fault is only a warning.
 type stateDirectory struct {
-	logger *slog.Logger
-	lock   *flock.Flock
+	lock *flock.Flock
 	// lockID is Run.lock_id. Without a lock it is random, and so relates only the runs of this Publisher.
 	lockID uint64
 	// Each path is empty when its file is not in use.
@@ -29,7 +28,7 @@ type stateDirectory struct {
 
 // openStateDirectory fails only when another process has locked path. An empty path stores nothing.
 func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, error) {
-	d := &stateDirectory{logger: logger, lockID: rand.Uint64(), service: serviceLog{}}
+	d := &stateDirectory{lockID: rand.Uint64(), service: serviceLog{}}
 	if path == "" {
 		return d, nil
 	}

@@ -78,7 +78,11 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode, i
 			return nil, err
 		}
 		handshakeStartedAt = time.Now()
-		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
+		socket, err := transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
+		if err == nil {
+			s.handleLinkEvent(opened, subscribercore.LinkEvent{Kind: subscribercore.LinkConnected})
+		}
+		return socket, err
 	}
 	verifier := s.client.getVerifier(s.grant)
 	verifier.AddLinks(1)
@@ -136,7 +140,7 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 	return nil
 }
 
-// handleLinkEvent blocks while the queue is full, which passes the backpressure on to the relay.
+// handleLinkEvent blocks while the queue is full, which passes the backpressure on to the relay. A dial's progress does not.
 func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEvent) {
 	processGate.acquireSlot()
 	event.Frame = bytes.Clone(event.Frame)
@@ -148,7 +152,7 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 		s.isNextReading = false
 		s.resumeLocked()
 	}
-	for s.queue.isPaused && event.Kind != subscribercore.LinkQueued && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
+	for s.queue.isPaused && event.Kind < subscribercore.LinkQueued && s.links[source.relay] == source {
 		s.queue.resumed.Wait()
 	}
 	if s.links[source.relay] != source {
@@ -184,12 +188,12 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 	if isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED && s.renewal.err != nil {
 		s.showTicketLocked(s.grant.GetLongTicket())
 	}
-	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
+	// When no relay serves the subscription, and none answers slowly, the likely cause is a new route, ticket key or publisher key.
 	isLastResort, status := source.relay != s.stats.PrimaryRelay || len(s.grant.listRelays()) == 1, s.core.GetStatus()
 	isRouteStale := isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED &&
 		(status != subscribercore.StatusLive || source.relay == s.stats.PrimaryRelay)
 	isInvalid := fault != subscribercore.FaultDisconnected
-	isUrgent := isRouteStale || isLastResort && (isInvalid || status == subscribercore.StatusUnreachable)
+	isUrgent := isRouteStale || isLastResort && (isInvalid || status == subscribercore.StatusUnreachable && !s.core.IsCongested())
 	if isUrgent || isInvalid || isRefusal && mayGrantResolve(refusal.Code, source.relay == s.stats.PrimaryRelay && s.ticket.GetBestEffort()) {
 		s.refreshGrantLocked(isUrgent)
 	}

@@ -210,10 +210,13 @@ func (ReductionCause) EnumDescriptor() ([]byte, []int) {
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// For copies that confirm another member's answers: 1 plus their highest record_index. A node with fewer records
+	// first catches up, and so answers the copies without writing them to the log again.
+	KnownRecordCount uint64 `protobuf:"varint,110,opt,name=known_record_count,json=knownRecordCount,proto3" json:"known_record_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -251,6 +254,13 @@ func (x *SubmitRequest) GetTransactions() []*Transaction {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetKnownRecordCount() uint64 {
+	if x != nil {
+		return x.KnownRecordCount
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -4729,9 +4739,10 @@ var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x19streamjury/v1/proof.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
+	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x19streamjury/v1/proof.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x18streamjury/v1/runs.proto\x1a\x1fstreamjury/v1/transaction.proto\"}\n" +
 	"\rSubmitRequest\x12>\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\"\x98\x01\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\x12,\n" +
+	"\x12known_record_count\x18n \x01(\x04R\x10knownRecordCount\"\x98\x01\n" +
 	"\x0eSubmitResponse\x12J\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1e.streamjury.v1.AcknowledgementR\x10acknowledgements\x12:\n" +
 	"\x19accepts_shared_signatures\x18x \x01(\bR\x17acceptsSharedSignatures\"\x93\x01\n" +

@@ -24,6 +24,7 @@ func (m *SubmitRequest) CloneVT() *SubmitRequest {
 		return (*SubmitRequest)(nil)
 	}
 	r := new(SubmitRequest)
+	r.KnownRecordCount = m.KnownRecordCount
 	if rhs := m.Transactions; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -1746,6 +1747,9 @@ func (this *SubmitRequest) EqualVT(that *SubmitRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.KnownRecordCount != that.KnownRecordCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4215,6 +4219,13 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownRecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRecordCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Transactions) > 0 {
 		for iNdEx := len(m.Transactions) - 1; iNdEx >= 0; iNdEx-- {
@@ -8521,6 +8532,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KnownRecordCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownRecordCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10227,6 +10241,25 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRecordCount", wireType)
+			}
+			m.KnownRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

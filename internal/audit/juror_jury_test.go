@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // seatError is the probability of a wrong count or a wrong proof of skips.
@@ -18,11 +20,28 @@ const seatError = rules.SeatError + 1.0/jurorThreshold
 
 var totalHint = &apiv1.SamplingHint{IsTotal: true}
 
+// computeJuryError returns the probability of a confirmation if each seat is wrong with probability wrongShare.
+func computeJuryError(wrongShare float64) float64 {
+	return distuv.Binomial{N: court.JurySize, P: wrongShare}.Survival(rules.ConfirmingSeats - 1)
+}
+
 func TestConfirmingSeatsKeepTheBoundsOfP2(t *testing.T) {
 	const colludingShare = rules.ColludingStakePercent / 100.0
-	juryError := distuv.Binomial{N: court.JurySize, P: colludingShare + (1-colludingShare)*seatError}.Survival(rules.ConfirmingSeats - 1)
+	juryError := computeJuryError(colludingShare + (1-colludingShare)*seatError)
 	require.InEpsilon(t, 1.3e-5, juryError, 0.01)
 	require.Less(t, juryError, court.MaxJuryError)
+}
+
+func TestJuryKeepsItsBoundWithBadPaths(t *testing.T) {
+	checkError := func(badPathShare float64) error {
+		wrongShare := rules.ColludingStakePercent/100.0 + badPathShare
+		if juryError := computeJuryError(wrongShare + (1-wrongShare)*seatError); juryError > court.MaxJuryError {
+			return fmt.Errorf("jury error is %.1e with badPathShare %v, expected at most %v", juryError, badPathShare, court.MaxJuryError)
+		}
+		return nil
+	}
+	require.NoError(t, checkError(0.035))
+	expectedfailure.Require(t, "bad-paths-exceed-jury-error", checkError(0.05), "jury error is 1.7e-04")
 }
 
 func TestMissCountKeepsItsErrorForAnyBudget(t *testing.T) {

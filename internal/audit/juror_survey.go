@@ -16,9 +16,10 @@ type outageSurvey struct {
 	isRunning bool
 	// isKnownDown is true from a survey until the next sample that gets a batch.
 	isKnownDown bool
-	surveyCount int
-	// worst has the most failures.
-	worst SurveyEnded
+	// attemptCount is the number of handshakes in all of the surveyCount surveys.
+	surveyCount, attemptCount int
+	// first is the first half of the running survey, and worst the survey with the highest share of failures.
+	first, worst SurveyEnded
 }
 
 func (o *outageSurvey) handleEvent(now time.Time, held *seat, event Event) {
@@ -41,8 +42,21 @@ func (o *outageSurvey) handleEvent(now time.Time, held *seat, event Event) {
 		if event.Accused != held.relay || !o.isRunning {
 			return
 		}
-		if o.isRunning, o.isKnownDown, o.surveyCount = false, true, o.surveyCount+1; event.FailedCount >= o.worst.FailedCount {
-			o.worst = event
-		}
+		o.addResult(held, event)
+	}
+}
+
+// addResult takes a second sample of controls if the first has failures, but too few to show a shared outage.
+func (o *outageSurvey) addResult(held *seat, result SurveyEnded) {
+	isFirst := o.first.AttemptCount == 0
+	o.attemptCount += result.AttemptCount
+	result.AttemptCount, result.FailedCount = result.AttemptCount+o.first.AttemptCount, result.FailedCount+o.first.FailedCount
+	if isFirst && result.FailedCount > 0 && 100*result.FailedCount < rules.UnreachableControlPercent*result.AttemptCount {
+		o.first, held.juror.actions = result, append(held.juror.actions, SurveyRelays{Accused: held.relay, Count: rules.ControlRelayCount})
+		return
+	}
+	o.isRunning, o.isKnownDown, o.surveyCount, o.first = false, true, o.surveyCount+1, SurveyEnded{}
+	if result.FailedCount*o.worst.AttemptCount >= o.worst.FailedCount*result.AttemptCount && result.AttemptCount > 0 {
+		o.worst = result
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -43,16 +44,18 @@ func TestSweepMeasuresAvailabilityLossAndDelay(t *testing.T) {
 	for name, c := range map[string]struct {
 		relay              modelRelay
 		stoppedAt          time.Duration
+		frameInterval      time.Duration
 		availability, loss float64
 	}{
 		"honest":                {availability: 1},
-		"skips 0.8%":            {relay: modelRelay{skipRate: 0.008}, availability: 1, loss: 0.008},
+		"skips 0.8%":            {relay: modelRelay{skipRate: 0.008}, frameInterval: time.Millisecond, availability: 1, loss: 0.008},
 		"skips 10%":             {relay: modelRelay{skipRate: 0.1}, availability: 1, loss: 0.1},
 		"down":                  {relay: modelRelay{outages: []timeRange{{0, never}}}},
 		"the publisher is down": {stoppedAt: -5 * time.Minute},
 	} {
 		position := newPositions(1, c.relay)[0]
 		position.stream.stoppedAt, position.relay.getUpstreamDelay = c.stoppedAt, func(time.Duration) time.Duration { return upstreamDelay }
+		position.stream.frameInterval = cmp.Or(c.frameInterval, position.stream.frameInterval)
 		measurements := runSweeps(position, 100, nil).measurements
 		require.GreaterOrEqual(t, len(measurements), 100, name)
 		var availableCount, lostCount, deliveredCount float64
@@ -66,7 +69,9 @@ func TestSweepMeasuresAvailabilityLossAndDelay(t *testing.T) {
 			}
 		}
 		require.InDelta(t, c.availability, availableCount/float64(len(measurements)), 0.02, name)
-		require.InDelta(t, c.loss, lostCount/max(1, lostCount+deliveredCount), 3.5*math.Sqrt(c.loss/max(1, deliveredCount)), name)
+		tolerance := 3.5 * math.Sqrt(c.loss/max(1, deliveredCount))
+		require.LessOrEqual(t, tolerance, 0.3*c.loss, "%s: too few messages to measure the loss within 30%%", name)
+		require.InDelta(t, c.loss, lostCount/max(1, lostCount+deliveredCount), tolerance, name)
 	}
 }
 

@@ -11,9 +11,9 @@ import (
 
 // journal/self-check.md has the ablations of these numbers.
 const (
-	// selfSampleInterval does not scale with the epoch, which keeps the cost constant. A recent loss divides it by selfSpeedUp.
-	selfSampleInterval = 2500 * time.Millisecond
-	selfSpeedUp        = 16
+	// selfSampleInterval does not scale with the epoch, which keeps the cost constant. After a loss, rapid samples are
+	// rapidSelfInterval apart.
+	selfSampleInterval, rapidSelfInterval = 12 * time.Second, 160 * time.Millisecond
 	// selfLossEpochs is the memory of the estimate: the time in which the ejected loss uses up the allowance.
 	selfLossEpochs = rules.AllowedLoss / rules.EjectedLoss
 	// maxSelfLoss separates the allowed loss from the ejected one. The estimate exceeds it before the allowance is used up.
@@ -22,6 +22,9 @@ const (
 
 var selfPolicy = policy{baseRate: 1, ticketCount: 1}
 
+// selfWindow replaces the fresh class. It is long, because a sample's connection costs as much CPU time as its 32 batches.
+var selfWindow = windowClass{meanMessages: 32, maxEpochs: 0.2}
+
 // Self is the Core with which a relay samples itself. It has no budget, and submits nothing. The driver gives it tickets
 // without controls, so only relay faults count as loss. The driver also ignores FetchTarget, and instead sends TargetFetched
 // whenever it has read the relay's target.
@@ -29,8 +32,11 @@ type Self struct {
 	engine
 	target    *apiv1.AuditTarget
 	lossRatio decayingRate
-	// burstEndsBy is when a total loss would have used up the allowance, counted from the first of the recent skips.
-	burstEndsBy time.Time
+	// firstSkipAt is the time of the first of the recent skips.
+	firstSkipAt time.Time
+	// The next sample opens intervalFactor mean intervals after openedAt.
+	openedAt       time.Time
+	intervalFactor float64
 }
 
 // SelfSampled is the Action by which Self passes on each result. No event answers it.
@@ -69,7 +75,19 @@ func (s *Self) Step(now time.Time, event Event) []Action {
 	case SampleEnded:
 		s.addSample(now, event.Sample)
 	}
+	if audited := s.suspects[s.config.Self]; audited != nil && audited.focus.sampler.samplesPerS > 0 {
+		s.scheduleOpening(now, audited)
+	}
 	return s.actions
+}
+
+// scheduleOpening replaces the engine's Poisson times, which hide a sample from its target but leave long gaps.
+func (s *Self) scheduleOpening(now time.Time, audited *suspect) {
+	if slices.ContainsFunc(s.actions, func(action Action) bool { _, isOpening := action.(FetchTickets); return isOpening }) {
+		s.openedAt, s.intervalFactor = now, 0.5+s.config.Random.Float64()
+	}
+	dueAt := s.openedAt.Add(scaleDuration(time.Second, s.intervalFactor/audited.focus.sampler.samplesPerS))
+	audited.opensAtWake, audited.wakeAt = true, now.Add(max(dueAt.Sub(now), minWindow))
 }
 
 func (s *Self) applyOwnTarget(now time.Time) {
@@ -85,15 +103,19 @@ func (s *Self) applyOwnTarget(now time.Time) {
 func (s *Self) addSample(now time.Time, sample *Sample) {
 	audited, counted := s.suspects[s.config.Self], Sample{loss: sample.counted.loss}
 	lostCount := max(0, sample.getLoss(classRelay)-counted.getLoss(classRelay))
+	weight := 1 / sample.exposure
 	if !s.hasRecentLoss(now) {
-		s.burstEndsBy = now.Add(scaleDuration(s.config.EpochLength, rules.AllowedLoss))
+		s.firstSkipAt = now
+	} else if sample.sampler.index == freshSampler {
+		// The rapid samples take over as their windows fill. A skip shows one message later.
+		rapid := audited.samplers[rapidSampler].getWindow(sample.Stream, s.config.EpochLength)
+		weight *= min(1, max(0, 1+1/max(1, rapid.meanMessages)-now.Sub(s.firstSkipAt).Seconds()/rapid.duration.Seconds()))
 	}
-	s.lossRatio.addEvents(now, lostCount/sample.exposure/max(1, sample.sampler.suspect.deliveries), selfLossEpochs, s.config.EpochLength)
+	s.lossRatio.addEvents(now, lostCount*weight/max(1, sample.sampler.suspect.deliveries), selfLossEpochs, s.config.EpochLength)
 	s.setSampleRate(now, audited)
 	s.scheduleSuspect(now, audited)
-	s.actions = append(s.actions, SelfSampled{
-		LossRatio: min(1, s.lossRatio.perEpoch), IsExcessive: lostCount > 0 && s.lossRatio.perEpoch > maxSelfLoss && sample.openedAt.After(s.burstEndsBy),
-	})
+	isAfterBurst := sample.openedAt.Sub(s.firstSkipAt) > scaleDuration(s.config.EpochLength, rules.AllowedLoss)
+	s.actions = append(s.actions, SelfSampled{LossRatio: min(1, s.lossRatio.perEpoch), IsExcessive: lostCount > 0 && s.lossRatio.perEpoch > maxSelfLoss && isAfterBurst})
 }
 
 func (s *Self) hasRecentLoss(now time.Time) bool {
@@ -102,13 +124,13 @@ func (s *Self) hasRecentLoss(now time.Time) bool {
 
 // setSampleRate takes no sample of a relay that owes no delivery.
 func (s *Self) setSampleRate(now time.Time, audited *suspect) {
-	fresh, sampleCount := &audited.samplers[freshSampler], s.config.EpochLength.Seconds()/selfSampleInterval.Seconds()
+	used, sampleCount := &audited.samplers[freshSampler], s.config.EpochLength.Seconds()/selfSampleInterval.Seconds()
 	if !slices.ContainsFunc(s.target.GetStreams(), hasDeliveries) {
 		sampleCount = 0
 	} else if s.hasRecentLoss(now) {
-		sampleCount *= selfSpeedUp
+		used, sampleCount = &audited.samplers[rapidSampler], s.config.EpochLength.Seconds()/rapidSelfInterval.Seconds()
 	}
-	audited.focus.sampler, audited.focus.messagesPerEpoch = fresh, sampleCount*fresh.meanCost.messages
+	audited.focus.sampler, audited.focus.messagesPerEpoch = used, sampleCount*used.meanCost.messages
 }
 
 func hasDeliveries(stream *apiv1.AuditStream) bool {

@@ -33,10 +33,12 @@ const (
 	maxSearchScore = 7.0
 	rapidScore     = 12.0
 	// convictionLoss is the estimated loss, in allowances, that earns convictionRate too.
-	convictionLoss = 2.2
+	convictionLoss = 1.7
 
 	// agedClearingRate is the most clean aged samples per epoch that lower a confined score.
 	agedClearingRate = 30.0
+	// minOutageEpochs covers the start of a short outage, which precedes its reports and so its samples.
+	minOutageEpochs = 1.0 / 30
 )
 
 // suspicion directs the samples of one relay, and is never evidence. Its scores are cumulative sums of log likelihood
@@ -50,8 +52,9 @@ type suspicion struct {
 	// reportCounts is keyed by the IDs of the relay's streams. reportConcentration is the probability that two reports name the same one.
 	reportCounts        map[uint32]float64
 	reportConcentration float64
-	// unweighedReports are the stream IDs of outage reports that await the target.
-	unweighedReports []uint32
+	// unweighedReports await the target. skippedShare sums the shares of the deliveries of those that allege skips.
+	unweighedReports []*apiv1.Receipt
+	skippedShare     decayingRate
 	// scores and losses are indexed by sampler. Rapid samples share those of fresh ones.
 	scores [rapidSampler]lossScores
 	// losses estimate the allowances lost per epoch. Only time lowers them, so they hold the sampling rate between the
@@ -60,10 +63,13 @@ type suspicion struct {
 	// countedAt is when population.suspects last counted the relay.
 	countedAt time.Time
 	// spareMessages is what the budget could spare at rapidSince, when samples last confirmed the relay's steady loss.
-	spareMessages float64
-	rapidSince    time.Time
+	// waveCount is the most suspects of a wave since then.
+	spareMessages, waveCount float64
+	rapidSince               time.Time
 	// hasPartialLoss is true if the last sample with a skip also got a batch.
 	hasPartialLoss bool
+	// outageEpochs is the length of the one total outage that explains the last epoch's failures, or 0.
+	outageEpochs float64
 }
 
 // lossScores holds one score for each way to spread a loss. Steady loss affects batches independently, so a few samples
@@ -155,6 +161,20 @@ func (s *suspicion) addLoss(now time.Time, index int, allowanceCount float64, ep
 	s.losses[index].addEvents(now, allowanceCount, 1, epochLength)
 }
 
+// detectOutage follows a failed sample. However many samples one total outage fails, it is one observation, and explains its reports.
+func (s *suspect) detectOutage(now time.Time, sample *Sample, epochLength time.Duration) {
+	recent := s.samplers[freshSampler].history.estimateDowntime(classPath, now.Add(-epochLength), now, epochLength)
+	spanEpochs := recent.getSpan().Seconds() / epochLength.Seconds() // One lost batch fails all samples that wait for it at once.
+	isTotal := recent.failedCount >= minConclusiveCount && recent.servedCount == 0 && spanEpochs >= minOutageEpochs/2
+	if s.outageEpochs = 0; isTotal && sample.sampler.index != agedSampler && 2*s.failedCounts[classRelay] < s.countFailed() {
+		s.outageEpochs = max(spanEpochs, minOutageEpochs)
+		s.scores[freshSampler].confined, s.losses[freshSampler].perEpoch = 0, 0
+		if s.samplers[agedSampler].evidence == nil {
+			s.scores[agedSampler], s.losses[agedSampler].perEpoch = lossScores{}, 0
+		}
+	}
+}
+
 // addSampleScore applies the part of a sample's result that it has not applied before.
 func (s *suspect) addSampleScore(sample *Sample) {
 	index, epochLength := sample.sampler.index%rapidSampler, sample.timing.EpochLength
@@ -169,16 +189,19 @@ func (s *suspect) addSampleScore(sample *Sample) {
 		} else { // An aged sample must be open before an intermittent loss returns.
 			clearedShare *= min(1, agedClearingRate/sample.sampler.samplesPerS/epochLength.Seconds())
 		}
-		rise := lostShare
-		if sample.getDowntimeLoss() > 0 { // An honest link's loss is rarely of that kind.
-			rise *= failureScore
+		rise := lostShare / 2
+		if sample.delivered.frames == 0 { // An honest link's loss is rarely of that kind.
+			rise = lostShare * failureScore
 		}
 		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+rise-clearedShare))
 		if index == longSampler && lostShare > rules.EjectedLoss { // One long run is as significant as many skips.
 			scores.steady += failureScore * lostCount
 		}
-		if lostCount > 0 { // The steady score follows the loss of single batches.
-			s.addLoss(sample.endedAt, index, lostShare*min(1, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries)), epochLength)
+		// The steady score follows the loss of single batches. No restart causes skips, so a burst of them counts in full.
+		if allowanceCount := lostShare * min(1, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries)); sample.getDowntimeLoss() > 0 {
+			s.addLoss(sample.endedAt, index, allowanceCount, epochLength)
+		} else if lostCount > 0 {
+			s.losses[index].addEvents(sample.endedAt, allowanceCount, 1, epochLength)
 		}
 	}
 	if sample.skipCount > 0 {

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): Audit traffic exceeds 1% after a deep fall in load during a network's first epoch, and while a jury runs in a network with under about 100,000 deliveries an epoch.
+Known issue (Droppers): Audit traffic exceeds 1% after a deep fall in load during a network's first epoch, and while a jury runs in a network with under about 100,000 deliveries an epoch. Receipts, which arrive unasked, can also take it just over 1% when many relays drop.
 
 **Found by.** The statistical trials.
 
@@ -16,3 +16,5 @@ The experiment `serves-nobody-10`, with 240,000 deliveries an epoch, reached 1.0
 - A jury on a record never waits, nor does the least jury on a total loss that a panel has seen. The second costs about 1,000 messages, and is needed twice. The debt stops other spending.
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time. `TestSmallNetworkKeepsItsPromises/deep_fall_in_load` is its control.
+
+**Receipts.** `scenarios/adversaries/recognized-auditors-partition.toml` had [1.06%](../trials-and-machines.md#a-former-counters-claims-on-real-processes), and the full-scale run at a050a4fd [1.05%](../full-scale.md#the-second-run-of-three-epochs).

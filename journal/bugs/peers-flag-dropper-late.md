@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): Without a sentinel, peers flag some random droppers too late or never: 5 of 180 outlast three epochs at full scale, and 1 of 720 in `demo-without-sentinel`.
+Known issue (Droppers): Without a sentinel, peers flag some random droppers too late or never: 12 of 180 outlast three epochs at full scale, and 1 of 720 in `demo-without-sentinel`.
 
 **Found by.** `TestDemoWithoutASentinelEjectsItsDroppers`, which passed before the [counting juries](../counting-jury.md) and now misses one of its 144 trials.
 

@@ -22,4 +22,4 @@ cannot all collude, so a refund would be safe, but the accused chooses how many 
 because the accused can be silent instead.
 
 **Test.** `TestOpenBugs/provoked-flags-cost-deposits` in internal/sim/trials, an expected failure in virtual time.
-`TestSmallNetworkKeepsItsPromises` is its control.
+`TestHonestPeersRarelyLoseADeposit` is its control. Without an attack, a peer loses a deposit on a relay with a poor link in 2 to 4 of 24 runs.

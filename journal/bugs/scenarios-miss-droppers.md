@@ -25,8 +25,20 @@ recognize jurors: `silent-droppers-recognizing-relays` fell from 46 of 60 to 26 
 With [the budget for waves](../audit-waves.md) and seed 5, in the table's order: 76 and 68; 22; 65 and 57; 16 and 21; 19 and 12; 42; 19, 17 and 19; 3, 7 and 20. Before it, with that seed, `silent-droppers-recognizing-relays` had 27, because its sentinel
 kept more of the pool for claims. No run ejected an honest relay.
 
-We have no argument that puts these droppers out of reach of every design. For this one, a 40 s epoch leaves two juries 30 s, of which an announced restart takes 12 s from each and the allowance 4.4 s. A third jury can lengthen the
-window, but six such droppers then need more than the 87,000 messages that 200 relays earn in three epochs.
+With [fewer spenders](../audit-spenders.md), `ws://` in the model and seed 5, most of them one commit before the last: 72 and 64; 23; 74 and 68; 21 and 36; 19 and 11; 42; 19, 16 and 19; 5, 5 and 18. No run ejected an honest relay.
+
+**Which are out of reach.** This argument has had no independent check. Only `small-network` is outside P3: its three droppers are 7.5% of its pool, and it has half of the [least traffic](../../docs/guarantees.md#the-least-traffic).
+The misses of the other fifteen are faults. For partial silence, lateness and refusals, short epochs explain why rules 4 miss them, but do not exclude another design. Computed, for `T` = 40 s and 10% loss:
+
+| | rules 4 | a design with weak seats, at the least |
+|---|---|---|
+| Time for one confirmation | 15 s for five misses, and 12 s for a false announcement of a restart | 4.5 s to exceed the allowance, and the restart of 7 s |
+| Confirmations | Three: the window after one lasts `T - 10 s - (v - u)`, which is under 27 s | Two |
+| Messages for one dropper | 3 × 18 seats × 650 × 27 / 40 = 24,000 | 2 × 18 seats × 18 samples × 3.4 = 2,200 |
+| Droppers that three epochs' 85,000 messages eject, if juries get two thirds | Two | All eight |
+
+A seat needs 18 samples for an error of 0.04 and a power of 0.85: the divergence of those two, 2.3, over that of 10% from 1.1%, 0.136.
+The other misses are skips confined to few subscribers, old subscriptions or bursts, and pay that relays keep until a sentinel's first failed sample. We have no bound for those.
 
 **Under rules 3.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
 whose run ended before their deadline, or whose loss stayed under 10%. No run ejected an honest relay.

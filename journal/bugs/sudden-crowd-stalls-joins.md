@@ -10,5 +10,6 @@ Known issue (Stalls and wrong reports): A crowd of pages, watchlists or clients 
 before it backs off at all. A page cannot limit its SYNs.
 
 **Tried.** A backoff; longer timeouts, which gain nothing; 7 packets for a join in place of 17; one SYN after a timeout; and [datagrams](../join-datagrams.md), which end the stall for single joins of the Go client.
+One attempt that neither side ever abandons [helps behind a short queue only](../join-retries.md#a-crowd-over-tls), and gives up the failover between issuers.
 
 **Test.** `TestCrowdThatSaturatesTheIssuersLinkJoins` requires that all join, and expects to miss 90% of the link's rate. `bench-join --only-tls` behind `limit-link` shows it with real packets.

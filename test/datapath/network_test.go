@@ -45,6 +45,7 @@ var tokenSecret = bytes.Repeat([]byte{7}, issuer.MinTokenSecretSize)
 type networkOptions struct {
 	epochLength, deadline, ticketLifetime time.Duration
 	relayCount, maxTicketsPerAccount      int
+	ledgerNodeCount                       int
 	relayLimits                           relay.Limits
 }
 
@@ -92,7 +93,8 @@ func newIdleNetwork(t testing.TB, options networkOptions) *testNetwork {
 	options.epochLength, options.deadline = cmp.Or(options.epochLength, 20*time.Second), cmp.Or(options.deadline, 5*time.Second)
 	options.relayCount = cmp.Or(options.relayCount, relayCount)
 	ledger := ledgertest.Start(t, ledgertest.Config{
-		EpochLength: options.epochLength, AdjustGenesis: func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion },
+		NodeCount: options.ledgerNodeCount, EpochLength: options.epochLength,
+		AdjustGenesis: func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion },
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)

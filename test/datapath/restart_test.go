@@ -1,14 +1,17 @@
 package datapath_test
 
 import (
+	"context"
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -116,4 +119,22 @@ func TestSupersededPublisherGetsError(t *testing.T) {
 	require.ErrorIs(t, errors.Join(err, superseded.Flush(n.ctx)), publisher.ErrSuperseded)
 	require.True(t, n.requireGap(subscription).IsUncertain)
 	n.requireMessages(subscription, payloads)
+}
+
+func TestCleanRestartCostsNoGapWhileOneLedgerNodeIsSilent(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute, ledgerNodeCount: 3})
+	subscription, _ := n.subscribe()
+	n.exchangeMessages(subscription, 1)
+	silentAddress := n.ledger.GetMember(1).ApiAddress
+	n.publisherConfig.Ledger = n.ledger.NewClientWith(client.Config{PreferredNode: 1, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == silentAddress {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	n.restartPublisher()
+	n.publishBatches(1)
+	_, err := subscription.Next(n.ctx)
+	require.NoError(t, err)
 }

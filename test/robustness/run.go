@@ -84,6 +84,8 @@ type run struct {
 
 	// replacedKeys are those that probeConfirmations has replaced. One that precedes a late round has no free units to report it.
 	replacedKeys []string
+	// keyReplacements has what each publisher logged from the replacement of its key in an episode until its exit.
+	keyReplacements []logRange
 
 	mutex   sync.Mutex
 	history history.History

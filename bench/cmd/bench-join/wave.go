@@ -83,7 +83,10 @@ func (w *wave) startProcesses(startAt time.Time) error {
 		for streamIndex := range w.Watchlist {
 			group.Sources = append(group.Sources, w.network.GetSource(streamIndex))
 		}
-		started, err := ledgercluster.StartRole(devicesRole, group, w.config.SupportCores, group.getLogPath())
+		// With all cores each process would keep waking idle threads, and on loopback the issuer pays for that in its writes.
+		cores := w.config.SupportCores
+		first, end := index*len(cores)/processCount, (index+1)*len(cores)/processCount
+		started, err := ledgercluster.StartRole(devicesRole, group, cores[first:max(first+1, end)], group.getLogPath())
 		if err != nil {
 			return err
 		}

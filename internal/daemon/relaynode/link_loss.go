@@ -16,7 +16,7 @@ import (
 
 // A packet to the relay's own address may not cross its link, and TCP hides a lost packet as a delay. A path test therefore
 // exchanges pings with another relay, a witness, and each side reads from its kernel how many segments it
-// retransmitted. A busy process causes no retransmission.
+// lost: those that it retransmitted, without those that the other side received twice. A delay causes only the latter.
 const (
 	pathTestPingCount = 100
 	pathTestTimeout   = 15 * time.Second
@@ -24,6 +24,8 @@ const (
 	maxServedPathTests = 64
 	// minPingCount is the least denominator of a path's loss. With fewer answers only a lossy path has a result.
 	minPingCount = pathTestPingCount / 4
+	// lossyCheckCount consecutive checks outlast the burst of loss that a relay is allowed.
+	lossyCheckCount = 2
 	// A path is lossy from maxLinkLoss, and a link has recovered at up to recoveredLinkLoss.
 	maxLinkLoss, recoveredLinkLoss = 0.06, 0.02
 
@@ -36,7 +38,7 @@ const (
 	triggerDecay = 0.9
 )
 
-// measurePath returns the retransmissions for each ping in the worse direction, or false if the witness answered too few.
+// measurePath returns the share of the pings that lost a segment in the worse direction, or false if the witness answered too few.
 func measurePath(ctx context.Context, dial transport.DialFunc, endpoint *apiv1.RelayEndpoint) (loss float64, isMeasured bool) {
 	ctx, cancel := context.WithTimeout(ctx, pathTestTimeout)
 	defer cancel()
@@ -54,16 +56,32 @@ func measurePath(ctx context.Context, dial transport.DialFunc, endpoint *apiv1.R
 	if instanceID, _ := exchangePing(connection); instanceID == 0 {
 		return 0, false
 	}
-	handshakeCount, inboundCount, pingCount := countRetransmissions(socket), uint64(0), 0
-	for ; pingCount < pathTestPingCount; pingCount++ {
+	handshakeCount, inboundCounts, outboundCounts := countLostSegments(socket), []uint64{0}, []uint64{0}
+	for range pathTestPingCount {
 		nonce, _ := exchangePing(connection)
 		if nonce == 0 {
 			break
 		}
-		inboundCount = nonce - 1
+		inboundCounts, outboundCounts = append(inboundCounts, nonce-1), append(outboundCounts, countLostSegmentsAbove(socket, handshakeCount))
 	}
-	loss = min(1, float64(max(inboundCount, countRetransmissions(socket)-handshakeCount))/float64(max(pingCount, minPingCount)))
+	pingCount := len(inboundCounts) - 1
+	loss = float64(max(countLastingRises(inboundCounts), countLastingRises(outboundCounts))) / float64(max(pingCount, minPingCount))
 	return loss, pingCount >= minPingCount || loss >= maxLinkLoss
+}
+
+func countLostSegmentsAbove(socket net.Conn, earlierCount uint64) uint64 {
+	return max(countLostSegments(socket), earlierCount) - earlierCount
+}
+
+// countLastingRises counts the pings that lost a segment, from the lost segments after each. TCP's backoff retransmits one segment
+// several times, and the report of a duplicate arrives during the next ping, so the last ping has no result.
+func countLastingRises(lostCounts []uint64) (riseCount int) {
+	for index, floor := len(lostCounts)-2, lostCounts[len(lostCounts)-1]; index > 0; index-- {
+		if floor = min(floor, lostCounts[index]); lostCounts[index-1] < floor {
+			riseCount++
+		}
+	}
+	return riseCount
 }
 
 // witness is a relay with the number of times that it was drawn.

@@ -76,7 +76,7 @@ func (c *addressCheck) confirmAddress(ctx context.Context) bool {
 }
 
 // answerProbe answers the first Ping with instanceID. If it has room for one more path test, it answers the later ones with
-// one more than its retransmissions.
+// one more than the segments that it has lost.
 func (c *addressCheck) answerProbe(prober *relay.Client) {
 	defer prober.Conn.Close()
 	_ = prober.Conn.SetDeadline(time.Now().Add(pathTestTimeout))
@@ -88,10 +88,10 @@ func (c *addressCheck) answerProbe(prober *relay.Client) {
 		return
 	}
 	defer c.pathTests.Release(1)
-	handshakeCount := countRetransmissions(prober.Socket)
+	handshakeCount := countLostSegments(prober.Socket)
 	for range pathTestPingCount {
 		frame, err := wire.ReadSingleFrame(prober.Conn)
-		if err != nil || frame.Type() != wire.TypePing || !sendPong(1+countRetransmissions(prober.Socket)-handshakeCount) {
+		if err != nil || frame.Type() != wire.TypePing || !sendPong(1+countLostSegmentsAbove(prober.Socket, handshakeCount)) {
 			return
 		}
 	}

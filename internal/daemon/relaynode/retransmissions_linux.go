@@ -22,13 +22,14 @@ func readHostSegments() (segmentCounts, error) {
 	return segmentCounts{sent: *counters.OutSegs, retransmitted: *counters.RetransSegs}, nil
 }
 
-// countRetransmissions returns 0 for a connection that does not expose an open TCP socket.
-func countRetransmissions(socket net.Conn) (count uint64) {
+// countLostSegments subtracts from the retransmissions those that the peer has reported as duplicates (RFC 2883).
+// It returns 0 for a connection that does not expose an open TCP socket.
+func countLostSegments(socket net.Conn) (count uint64) {
 	if system, isSystem := socket.(syscall.Conn); isSystem {
 		if raw, err := system.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) {
 				if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					count = uint64(info.Total_retrans)
+					count = uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans))
 				}
 			})
 		}

@@ -9,4 +9,4 @@ import (
 
 func readHostSegments() (segmentCounts, error) { return segmentCounts{}, errors.ErrUnsupported }
 
-func countRetransmissions(net.Conn) uint64 { return 0 }
+func countLostSegments(net.Conn) uint64 { return 0 }

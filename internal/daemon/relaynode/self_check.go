@@ -64,7 +64,7 @@ func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View) *
 			isEntered: addGauge("auto_maintenance", "1 while the relay is in a maintenance that its daemon started."),
 		},
 		selfLoss: addGauge("self_loss_ratio", "Share of the recent deliveries that the relay skipped or altered, by its samples of itself."),
-		linkLoss: addGauge("link_loss_ratio", "Retransmissions for each ping on the paths to most other relays; 0 while the host has few."),
+		linkLoss: addGauge("link_loss_ratio", "Share of the pings that lose a packet on the paths to most other relays; 0 while the host retransmits little."),
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *selfCheck) waitForLinkFault(ctx context.Context) (err error) {
 	if c.trigger.previous, err = c.readSegments(); err != nil {
 		return err
 	}
-	for retry.Sleep(ctx, c.interval) == nil {
+	for lossyCount := 0; retry.Sleep(ctx, c.interval) == nil; {
 		counts, err := c.readSegments()
 		if err != nil {
 			continue // A process without a free descriptor fails for a moment.
@@ -147,7 +147,9 @@ func (c *selfCheck) waitForLinkFault(ctx context.Context) (err error) {
 		if c.trigger.addCounts(counts) && c.isPeerPathLossy(ctx) {
 			loss, _ = c.measureLink(ctx)
 		}
-		if c.linkLoss.Set(loss); loss >= maxLinkLoss && ctx.Err() == nil {
+		if c.linkLoss.Set(loss); loss < maxLinkLoss {
+			lossyCount = 0
+		} else if lossyCount++; lossyCount >= lossyCheckCount && ctx.Err() == nil {
 			return nil
 		}
 	}

@@ -44,6 +44,8 @@ type checkedRelay struct {
 	// The paths to the relays with an ID from firstLossyID on lose a tenth. The others give no result while areOthersBusy.
 	firstLossyID  atomic.Uint32
 	areOthersBusy atomic.Bool
+	// isLossBrief makes every second check clean.
+	isLossBrief   atomic.Bool
 	pathTestCount atomic.Int32
 }
 
@@ -86,7 +88,7 @@ func (r *checkedRelay) startCheck() {
 		return counts, nil
 	}
 	check.measurePath = func(_ context.Context, witness *apiv1.RelayEndpoint) (float64, bool) {
-		if r.pathTestCount.Add(1); witness.GetRelayId() >= r.firstLossyID.Load() {
+		if r.pathTestCount.Add(1); witness.GetRelayId() >= r.firstLossyID.Load() && (!r.isLossBrief.Load() || int(counts.sent)%2000 == 0) {
 			return 0.1, true
 		}
 		return 0, !r.areOthersBusy.Load()
@@ -217,6 +219,20 @@ func TestTriggerRepeatsACleanTestRarelyUnlessTheLossRises(t *testing.T) {
 		require.False(t, addInterval(0.02))
 	}
 	require.True(t, addInterval(0.05))
+}
+
+func TestOnlyARetransmissionWithoutADuplicateIsALossAndOnlyOnceForEachPing(t *testing.T) {
+	for expected, lostCounts := range [][]uint64{{0, 2, 0, 3, 1, 0, 2}, {0, 0, 4, 4, 6, 4, 4}, {0, 3, 1, 1, 2, 2}} {
+		require.Equal(t, expected, countLastingRises(lostCounts), lostCounts)
+	}
+	require.Zero(t, countLastingRises([]uint64{0}))
+}
+
+func TestLossDuringOneCheckAtATimeStartsNoMaintenance(t *testing.T) {
+	r := startCheckedRelay(t)
+	r.isLossBrief.Store(true)
+	r.firstLossyID.Store(1)
+	r.requireStatusAfterTests(statusActive)
 }
 
 func TestWitnessAnswersABoundedNumberOfPathTests(t *testing.T) {

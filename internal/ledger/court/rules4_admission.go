@@ -15,7 +15,7 @@ const (
 	// maxCountingSeatMessages buys about twelve misses. More would hardly shorten a jury.
 	maxCountingSeatMessages = 1500
 	// sentinelReserve is the part of the pool that first juries on sentinels' accusations leave.
-	sentinelReserve = wholeBucket / 3
+	sentinelReserve = wholeBucket * 45 / 100
 	// prepaidPercent of its budget is what a counting jury reserves at its draw, and about what it spends on a dropper.
 	prepaidPercent = 30
 	// instalmentsPerEpoch is the number of parts in which it reserves the rest.
@@ -25,6 +25,7 @@ const (
 func (c *rules4) advanceCases() {
 	c.advancePool()
 	c.reserveInstalments()
+	c.shortenAbsenceJuries()
 	c.endOverdueCases()
 	c.closeUnrepeatedCases()
 	if len(c.pools) > 0 {
@@ -113,8 +114,9 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 		}
 	}
 	hint, seatCount := waiting.SamplingHint, uint64(c.parameters.JurySize)
-	// Each case's two juries spend about two thirds of one budget. The pool may be a third empty before that lowers the budget.
-	fairShare := min(c.getCapacity(), c.convertToMessages(c.getAvailable(c.getFollowUpReserve()))*3/2) * 3 / 2 / seatCount / max(1, caseCount)
+	// Each case's two juries spend about two thirds of one budget, and all cases half of the pool, because a wave's first cases
+	// precede the others. The pool may be a third empty before that lowers the budget.
+	fairShare := min(c.getCapacity(), c.convertToMessages(c.getAvailable(c.getFollowUpReserve()))*3/2) * 3 / 4 / seatCount / max(1, caseCount)
 	count := c.scaleSeatMessages(waiting, min(max(rules.CountingSeatMessages, fairShare), maxCountingSeatMessages))
 	switch {
 	case hint.GetIsMostlyDown(): // Each of its periods fails enough samples.
@@ -178,6 +180,20 @@ func (c *rules4) reserveInstalments() {
 			c.markChanged(active)
 		default:
 			panel.DeadlineRound = uint64(c.sealedRound)
+		}
+	}
+}
+
+// shortenAbsenceJuries leaves the least jury on an absence only the time to vote, once the accused is back. It could not confirm
+// the alleged loss, and would take most of an epoch to acquit.
+func (c *rules4) shortenAbsenceJuries() {
+	deadline := uint64(c.sealedRound) + c.countRounds(rules.GetExcusedRestart(c.epochLength)+2*minVotingPeriod)
+	for _, active := range selectCases(c.activeCases, hasLivePanel) {
+		panel := GetCurrentPanel(active)
+		if isJury(panel) && panel.IsInterrupted && panel.SeatMessageBudget == rules.LeastCountingSeatMessages && panel.DeadlineRound > deadline &&
+			c.getService(active.AccusedId) == ServiceActive && c.getCountingSeatMessages(active) > rules.LeastCountingSeatMessages {
+			panel.DeadlineRound = deadline
+			c.markChanged(active)
 		}
 	}
 }
@@ -318,7 +334,7 @@ func (c *rules4) getFollowUpReserve() uint64 {
 			allCount, dueCount = allCount+count*2/3, dueCount+count/3
 		}
 		if !isLive || panel.Kind != followUpJury {
-			allCount += max(count*4/3, int64(panel.ReservedMessages))
+			allCount += max(2*count, int64(panel.ReservedMessages)) // A follow-up may be slower, and reports use the pool meanwhile.
 		}
 		if active.NextPanelKind == followUpJury && active.FollowUpAtMs < int64(c.now.Add(c.epochLength/4)) {
 			dueCount += count

@@ -92,6 +92,10 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 		if tally.Pending <= lateSeatCount || tally.Guilty >= majority || tally.countAdverse() >= rules.ConfirmingSeats {
 			c.shortenDeadline(openCase, panel)
 		}
+		// Unless the other seats may eject, they would only delay the next jury.
+		if openCase.SamplingHint != nil && tally.Guilty+tally.ChronicallyUnavailable == 0 && c.selectConfirmation(openCase, panel) != nil {
+			panel.DeadlineRound = min(panel.DeadlineRound, uint64(c.sealedRound)+c.countRounds(c.epochLength/20+minVotingPeriod))
+		}
 	case tally.countAdverse() >= rules.ConfirmingSeats:
 		c.confirmLoss(openCase, panel)
 	case panel.Kind == followUpJury:
@@ -137,8 +141,8 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 	c.addEffect(proof)
 
 	confirmed := c.selectConfirmation(openCase, panel)
-	if confirmed == nil { // A further jury would be one more chance to overlook a shared outage.
-		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
+	if confirmed == nil {
+		c.endExcusedJury(openCase, panel)
 		return
 	}
 	lacksRouteTwice := confirmed.LacksRoute && ExceedsExcusedOutages(c.listDowntime(proof.RelayID), confirmed, c.epochLength)
@@ -160,6 +164,20 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 		}
 		c.enqueueCase(openCase, followUpJury)
 	}
+}
+
+// endExcusedJury replaces a follow-up jury that has met a shared outage, once in a case and T/5 later. Each further jury would be
+// one more chance to overlook that outage.
+func (c *rules4) endExcusedJury(openCase *apiv1.Case, panel *apiv1.Panel) {
+	isRepeat := slices.ContainsFunc(openCase.Panels[:len(openCase.Panels)-1], func(earlier *apiv1.Panel) bool {
+		return earlier.Downtime != nil && c.selectConfirmation(openCase, earlier) == nil
+	})
+	if isRepeat || panel.Kind != followUpJury || len(openCase.Panels) >= maxPanelsPerCase {
+		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
+		return
+	}
+	openCase.FollowUpAtMs = max(c.getFollowUpWindow(openCase).FromMs, int64(c.now.Add(c.epochLength/5)))
+	c.enqueueCase(openCase, followUpJury)
 }
 
 // selectConfirmation returns the interval that the votes without an excuse confirm, or nil. It lacks a route unless the

@@ -248,7 +248,12 @@ func (c *Cluster) ReplaceMember(removedID protocol.ReplicaID) protocol.ReplicaID
 
 // Isolate cuts the given nodes off from the other nodes, in place of any earlier partition. Clients still reach all
 // nodes. Without arguments it ends the partition.
-func (c *Cluster) Isolate(ids ...protocol.ReplicaID) { c.network.isolate(ids) }
+func (c *Cluster) Isolate(ids ...protocol.ReplicaID) { c.network.isolate(ids, 0) }
+
+// IsolateWithBridge is Isolate, except that bridgeID reaches both sides.
+func (c *Cluster) IsolateWithBridge(bridgeID protocol.ReplicaID, ids ...protocol.ReplicaID) {
+	c.network.isolate(ids, bridgeID)
+}
 
 // WaitUntil polls condition, and fails the test after Timeout.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {

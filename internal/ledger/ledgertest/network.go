@@ -19,6 +19,8 @@ type network struct {
 	mutex    sync.Mutex
 	ports    map[string]*port
 	isolated []protocol.ReplicaID
+	// bridgeID is a node that the isolation does not affect, or 0.
+	bridgeID protocol.ReplicaID
 	links    []link
 }
 
@@ -94,10 +96,10 @@ func (n *network) dial(ctx context.Context, from protocol.ReplicaID, address str
 	return connection, nil
 }
 
-func (n *network) isolate(ids []protocol.ReplicaID) {
+func (n *network) isolate(ids []protocol.ReplicaID, bridgeID protocol.ReplicaID) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isolated = ids
+	n.isolated, n.bridgeID = ids, bridgeID
 	for _, candidate := range n.links {
 		if n.isCutLocked(candidate) {
 			_ = candidate.connection.Close()
@@ -106,7 +108,8 @@ func (n *network) isolate(ids []protocol.ReplicaID) {
 }
 
 func (n *network) isCutLocked(candidate link) bool {
-	return slices.Contains(n.isolated, candidate.from) != slices.Contains(n.isolated, candidate.to)
+	isBridged := n.bridgeID != 0 && (candidate.from == n.bridgeID || candidate.to == n.bridgeID)
+	return !isBridged && slices.Contains(n.isolated, candidate.from) != slices.Contains(n.isolated, candidate.to)
 }
 
 // portListener is one run of a node's listener on a reserved port.

@@ -8,8 +8,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
 
-// minChunkSize is the number of signatures from which a batch verification is near its lowest cost for each.
-const minChunkSize = 16
+// minChunkSize is the number of transactions from which a batch verification is near its lowest cost for each.
+const minChunkSize = 32
 
 // CheckInParallel is CheckProposals on every core. Signatures are most of the cost of an entry, and the goroutine
 // that applies entries would otherwise limit the throughput.

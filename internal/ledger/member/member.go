@@ -56,6 +56,8 @@ type Status struct {
 	ClockOffset time.Duration
 	// SealClockOffset is the node's wall clock minus the time of the next seal, as of the last Step in which a majority reported.
 	SealClockOffset time.Duration
+	// HasMajorityClocks is true if a majority reported in this Step, so that SealClockOffset is current.
+	HasMajorityClocks bool
 	// AwaitsClocks is true while the node consents to no seal because a large step of the time is in dispute.
 	AwaitsClocks bool
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
@@ -165,7 +167,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	c.status = c.newStatus(input, now, running, isConfirmed)
 	c.ledgerClock.advance(input.View.Time, now, input.Uptime)
 	bounds, hasMajority := c.computeSealTimeBounds(input, now, running)
-	if hasMajority {
+	if c.status.HasMajorityClocks = hasMajority; hasMajority {
 		c.status.SealClockOffset = input.WallClock.Sub(bounds.estimateSealTime(input.View.Time, c.driver.GetMaxClockLead()))
 	}
 	c.driver.SetClocks(machine.Clocks{

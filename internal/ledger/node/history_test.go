@@ -172,7 +172,8 @@ func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *te
 	require.NoError(t, err)
 	require.EqualValues(t, 5000, balance)
 
-	l.Isolate()
+	// The newer members reach only one follower, whose word the other founders do not take.
+	l.IsolateWithBridge(protocol.ReplicaID(l.GetNodeStatus(1).GetLeaderId()%3+1), 1, 2, 3)
 	for id := protocol.ReplicaID(1); id <= 3; id++ {
 		l.WaitUntil("the founder reports the fork", func() bool {
 			return strings.Contains(l.GetNodeStatus(id).GetRecoveryObstacle(), "the ledger is forked")
@@ -180,6 +181,7 @@ func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *te
 		_, err := newRawClient(l.Cluster, id).GetAccount(l.NewContext(), &apiv1.GetAccountRequest{Key: l.account.Bytes()})
 		require.Error(t, err)
 	}
+	l.Isolate()
 	l.requireBalance(5000, 4, 5, 6, 7)
 	l.StopNode(1)
 	l.StartNode(1)

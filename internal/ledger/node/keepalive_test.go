@@ -16,7 +16,9 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
@@ -27,6 +29,14 @@ func listSightings(t *testing.T, cluster *ledgertest.Cluster) (records []history
 	records, err := history.ParseExport(export.Bytes())
 	require.NoError(t, err)
 	return slices.DeleteFunc(records, func(record history.Record) bool { return record.Sightings == nil })
+}
+
+// newKeepAliveService returns a relay's client for member alone.
+func newKeepAliveService(t *testing.T, nodeKey identity.PrivateKey, member *apiv1.LedgerMember) apiv1connect.LedgerServiceClient {
+	certificate, err := transport.NewCertificate(nodeKey)
+	require.NoError(t, err)
+	return apiv1connect.NewLedgerServiceClient(
+		transport.NewHTTPClient(nil, transport.NewClientConfig(identity.PublicKey(member.NodeKey), certificate)), "https://"+member.ApiAddress)
 }
 
 func TestAnyTwoNodesMakeARelayPresent(t *testing.T) {
@@ -85,12 +95,10 @@ func TestKeepaliveThatWaitedInASocketIsIgnored(t *testing.T) {
 	cluster := ledgertest.Start(t, ledgertest.Config{EpochLength: time.Minute})
 	cluster.Launch()
 	relay, member := cluster.AddRelay("127.0.0.1:1", 1000), cluster.GetMember(1)
-	certificate, err := transport.NewCertificate(relay.NodeKey)
-	require.NoError(t, err)
-	service := apiv1connect.NewLedgerServiceClient(
-		transport.NewHTTPClient(nil, transport.NewClientConfig(identity.PublicKey(member.NodeKey), certificate)), "https://"+member.ApiAddress)
+	service := newKeepAliveService(t, relay.NodeKey, member)
 	sendKeepAlive := func(sentAtUptimeMs int64) (response *apiv1.KeepAliveResponse, isAbsent bool) {
 		cluster.WaitUntil("the node answers", func() bool {
+			var err error
 			response, err = service.KeepAlive(cluster.NewContext(), &apiv1.KeepAliveRequest{SentAtUptimeMs: sentAtUptimeMs})
 			return err == nil
 		})
@@ -138,5 +146,79 @@ func TestStepOfAllClocksMovesNoSighting(t *testing.T) {
 			return len(sightings) > 0
 		})
 		require.WithinRange(t, time.UnixMilli(sightings[0].Sightings.TimeMs), sentAt.Add(-2*time.Second), sentAt.Add(2*time.Second), "step of %v", step)
+	}
+}
+
+func TestNodeThatStartsWithItsClockAheadMovesNoSighting(t *testing.T) {
+	t.Parallel()
+	var offset time.Duration
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 5, EpochLength: 20 * time.Second, AdjustNode: func(_ protocol.ReplicaID, config *node.Config) {
+		startOffset := offset
+		config.Now = func() time.Time { return time.Now().Add(startOffset) }
+	}})
+	relay := cluster.AddRelay("127.0.0.1:1", 1000)
+	cluster.Launch()
+	followerID := cluster.WaitForLeader()%5 + 1
+	service := newKeepAliveService(t, relay.NodeKey, cluster.GetMember(followerID))
+	offset = 4 * time.Second
+	// A keepalive must arrive before the follower has a majority's clocks, which a single restart can miss.
+	for range 2 {
+		cluster.StopNode(followerID)
+		cluster.StartNode(followerID)
+		for ctx := cluster.NewContext(); ; require.NoError(t, ctx.Err()) {
+			if _, err := service.KeepAlive(ctx, &apiv1.KeepAliveRequest{}); err == nil {
+				break
+			}
+		}
+		answeredAt := time.Now()
+		cluster.WaitUntil("the ledger's time has passed the follower's offset", func() bool {
+			return cluster.GetStatus().TimeMs > answeredAt.Add(offset+time.Second).UnixMilli()
+		})
+		for _, record := range listSightings(t, cluster) {
+			require.LessOrEqual(t, record.Sightings.TimeMs, answeredAt.UnixMilli(), "a sighting is dated after the last keepalive")
+		}
+	}
+}
+
+func TestWrongClockOfANodeWithoutAMajorityMovesNoSighting(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		offset   time.Duration
+		restarts bool
+	}{"restart ahead": {5 * time.Second, true}, "step ahead": {5 * time.Second, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var offsets [4]atomic.Int64
+			cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3, EpochLength: 20 * time.Second, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
+				config.Now = func() time.Time { return time.Now().Add(time.Duration(offsets[id].Load())) }
+				config.SnapshotIntervalBytes = 1 // Without its peers, a restarted node knows only the relays of its snapshot.
+			}})
+			relay := cluster.AddRelay("127.0.0.1:1", 1000)
+			cluster.Launch()
+			launchedAt := time.Now()
+			cluster.WaitUntil("further rounds have caused a snapshot", func() bool { return cluster.GetStatus().TimeMs > launchedAt.Add(2*time.Second).UnixMilli() })
+			cluster.StopNode(2)
+			cluster.StopNode(3)
+			time.Sleep(4 * time.Second) // The peers' clocks expire.
+			offsets[1].Store(int64(test.offset))
+			if test.restarts {
+				cluster.StopNode(1)
+				cluster.StartNode(1)
+			}
+			time.Sleep(time.Second) // The node reads its clock.
+			sentAt := time.Now()
+			_, err := newKeepAliveService(t, relay.NodeKey, cluster.GetMember(1)).KeepAlive(cluster.NewContext(), &apiv1.KeepAliveRequest{})
+			require.Error(t, err)
+			answeredAt := time.Now()
+			time.Sleep(3 * time.Second) // The report must not have the slot in which the peers return.
+			cluster.StartNode(2)
+			cluster.StartNode(3)
+			var sightings []history.Record
+			cluster.WaitUntil("node 1 reports the relay", func() bool {
+				sightings = listSightings(t, cluster)
+				return len(sightings) > 0
+			})
+			require.WithinRange(t, time.UnixMilli(sightings[0].Sightings.TimeMs), sentAt.Add(-2*time.Second), answeredAt.Add(time.Second))
+		})
 	}
 }

@@ -31,11 +31,14 @@ type slotReport struct {
 	waiters []chan<- error
 }
 
+// slotFinder returns the bounds of the slot that contains at, a reading of the monotonic clock. isKnown is false until the node
+// has first had a majority's clocks.
+type slotFinder func(at time.Time) (startMs, endMs int64, isKnown bool)
+
 // presenceCollector turns keepalives into one report for each slot, and repeats that until the ledger has taken it.
 type presenceCollector struct {
 	interval, grace time.Duration
-	// findSlot returns the bounds of the present slot.
-	findSlot func() (startMs, endMs int64)
+	findSlot        slotFinder
 	// submit returns an error if the report should be repeated.
 	submit func(context.Context, *slotReport) error
 
@@ -43,15 +46,17 @@ type presenceCollector struct {
 	// pending has the reports by their startMs.
 	pending map[int64]*slotReport
 	delayed map[protocol.RelayID]delayedSeries
+	// undated has the arrival times of the keepalives whose slots are not known yet, in ascending order.
+	undated map[protocol.RelayID][]time.Time
 }
 
 // delayedSeries holds the arrival times of a relay's delayed keepalives, which are at most a grace apart.
 type delayedSeries struct{ firstAt, lastAt time.Time }
 
-func newPresenceCollector(parameters *apiv1.Parameters, findSlot func() (int64, int64), submit func(context.Context, *slotReport) error) *presenceCollector {
+func newPresenceCollector(parameters *apiv1.Parameters, findSlot slotFinder, submit func(context.Context, *slotReport) error) *presenceCollector {
 	return &presenceCollector{
 		interval: genesis.GetPresenceInterval(parameters), grace: genesis.GetPresenceGrace(parameters), findSlot: findSlot, submit: submit,
-		pending: map[int64]*slotReport{}, delayed: map[protocol.RelayID]delayedSeries{},
+		pending: map[int64]*slotReport{}, delayed: map[protocol.RelayID]delayedSeries{}, undated: map[protocol.RelayID][]time.Time{},
 	}
 }
 
@@ -72,7 +77,13 @@ func (p *presenceCollector) acceptDelayed(id protocol.RelayID) bool {
 // record notes a keepalive. An overdue relay should be present soon, so it is reported before the slot ends, and record
 // returns the result of the first attempt.
 func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool) error {
-	startMs, endMs := p.findSlot()
+	startMs, endMs, isKnown := p.findSlot(time.Now())
+	if !isKnown {
+		if p.recordUndated(id); isOverdue {
+			return errors.New("the node has not received the clocks of a majority yet")
+		}
+		return nil
+	}
 	p.mutex.Lock()
 	report := p.ensureReportLocked(startMs, endMs)
 	if report.relayIDs[id] = struct{}{}; !isOverdue {
@@ -88,6 +99,33 @@ func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isO
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// recordUndated keeps at most two arrival times for an interval. A slot is no shorter, so an arrival between two that are at
+// most an interval apart shares its slot with one of them.
+func (p *presenceCollector) recordUndated(id protocol.RelayID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	times, now := p.undated[id], time.Now()
+	if count := len(times); count >= 2 && now.Sub(times[count-2]) <= p.interval {
+		times = times[:count-1]
+	} else if count == 2*maxPendingSlots {
+		times = times[1:]
+	}
+	p.undated[id] = append(times, now)
+}
+
+// assignSlotsLocked moves the undated keepalives into reports. It requires that their slots are known.
+func (p *presenceCollector) assignSlotsLocked() {
+	oldest := time.Now().Add(-maxPendingSlots * p.interval) // Each earlier slot would cost an eviction for every relay.
+	for id, times := range p.undated {
+		for _, at := range times {
+			if startMs, endMs, _ := p.findSlot(at); !at.Before(oldest) {
+				p.ensureReportLocked(startMs, endMs).relayIDs[id] = struct{}{}
+			}
+		}
+	}
+	clear(p.undated)
 }
 
 func (p *presenceCollector) ensureReportLocked(startMs, endMs int64) *slotReport {
@@ -122,7 +160,9 @@ func (p *presenceCollector) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if startMs, _ := p.findSlot(); startMs != currentMs {
+		if startMs, _, isKnown := p.findSlot(time.Now()); !isKnown {
+			continue
+		} else if startMs != currentMs {
 			currentMs, earlyCount = startMs, 0
 		}
 		var err error
@@ -145,6 +185,7 @@ func (p *presenceCollector) run(ctx context.Context) {
 func (p *presenceCollector) takeDueReports(currentMs int64, allowsEarly bool) (due []*slotReport) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.assignSlotsLocked()
 	maps.DeleteFunc(p.delayed, func(_ protocol.RelayID, series delayedSeries) bool { return time.Since(series.lastAt) > p.grace })
 	for _, startMs := range slices.Sorted(maps.Keys(p.pending)) {
 		if report := p.pending[startMs]; startMs != currentMs || allowsEarly && len(report.waiters) > 0 {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,9 +19,19 @@ import (
 
 // runCollector starts a collector with slots of 24 minutes from now on.
 func runCollector(t *testing.T, submit func(context.Context, *slotReport) error) *presenceCollector {
+	return runCollectorWithClockDelay(t, 0, submit)
+}
+
+// runCollectorWithClockDelay is runCollector for a node that gets a majority's clocks after clockDelay.
+func runCollectorWithClockDelay(t *testing.T, clockDelay time.Duration, submit func(context.Context, *slotReport) error) *presenceCollector {
 	parameters := genesis.NewParameters(24 * time.Hour)
-	slots := timeset.NewSlots(parameters, time.Now().UnixMilli())
-	collector := newPresenceCollector(parameters, func() (int64, int64) { return slots.Find(time.Now().UnixMilli()) }, submit)
+	slots, start := timeset.NewSlots(parameters, time.Now().UnixMilli()), time.Now()
+	collector := newPresenceCollector(parameters, func(at time.Time) (startMs, endMs int64, isKnown bool) {
+		if isKnown = time.Since(start) >= clockDelay; isKnown {
+			startMs, endMs = slots.Find(at.UnixMilli())
+		}
+		return startMs, endMs, isKnown
+	}, submit)
 	go collector.run(t.Context())
 	return collector
 }
@@ -48,6 +60,51 @@ func TestReportsKeepTheirSlotsUntilTheLedgerTakesThem(t *testing.T) {
 			require.Equal(t, map[protocol.RelayID]struct{}{id: {}}, report.relayIDs)
 			require.Equal(t, start.Add(time.Duration(id)*collector.interval).UnixMilli(), report.startMs)
 		}
+	})
+}
+
+func TestUndatedKeepalivesAreReportedForTheSlotsOfTheirArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clockDelay = 24 * time.Hour
+		type sighting struct {
+			startMs int64
+			id      protocol.RelayID
+		}
+		var mutex sync.Mutex
+		expected, reported, start := map[sighting]bool{}, map[sighting]bool{}, time.Now()
+		collector := runCollectorWithClockDelay(t, clockDelay, func(_ context.Context, report *slotReport) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for id := range report.relayIDs {
+				reported[sighting{report.startMs, id}] = true
+			}
+			return nil
+		})
+		random := rand.New(rand.NewPCG(1, 2))
+		for ; time.Since(start) < clockDelay+time.Hour; time.Sleep(time.Minute) {
+			for id := protocol.RelayID(1); id <= 40; id++ { // A relay's ID is its mean number of minutes between keepalives.
+				if random.IntN(int(id)) == 0 {
+					require.NoError(t, collector.record(t.Context(), id, false))
+					expected[sighting{start.Add(time.Since(start).Truncate(collector.interval)).UnixMilli(), id}] = true
+				}
+			}
+		}
+		time.Sleep(2 * collector.interval)
+		mutex.Lock()
+		defer mutex.Unlock()
+		require.Equal(t, expected, reported)
+	})
+}
+
+func TestUndatedKeepalivesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector := newPresenceCollector(genesis.NewParameters(time.Minute), func(time.Time) (int64, int64, bool) { return 0, 0, false }, nil)
+		for range 100 * maxPendingSlots {
+			require.Error(t, collector.record(t.Context(), 1, true), "an overdue relay must not count as reported")
+			time.Sleep(collector.interval / 10)
+		}
+		require.Len(t, collector.undated[1], 2*maxPendingSlots)
+		require.GreaterOrEqual(t, time.Since(collector.undated[1][0]), (maxPendingSlots-1)*collector.interval)
 	})
 }
 

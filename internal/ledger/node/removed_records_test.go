@@ -47,6 +47,10 @@ func TestRemovedRelayAndStreamStayQueryable(t *testing.T) {
 	cluster.StopNode(1)
 	clockOffset.Store(int64(30 * time.Minute)) // A closed stream stays that long.
 	cluster.StartNode(1)
+	// The node seals over 200 rounds to reach that time, so the timeout bounds each step and not their sum.
+	for epoch := protocol.Epoch(100); epoch <= 1800; epoch += 100 {
+		cluster.WaitForEpoch(epoch)
+	}
 	cluster.WaitUntil("the live state has neither record", func() bool {
 		relays, relaysErr := ledger.ListRelays(cluster.NewContext(), &apiv1.ListRelaysRequest{})
 		streams, streamsErr := ledger.ListStreams(cluster.NewContext(), &apiv1.ListStreamsRequest{})

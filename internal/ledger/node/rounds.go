@@ -43,7 +43,7 @@ type roundRunner struct {
 	// repairs passes the peers' repair messages to the scrubRunner.
 	repairs chan peerRepair
 	status  atomic.Pointer[member.Status]
-	// sealTimeAtStart is the time of the next seal as of the last step, less the uptime then; 0 before the first step.
+	// sealTimeAtStart is the time of the next seal as of the last step with a majority's clocks, less the uptime then; 0 before the first.
 	sealTimeAtStart              atomic.Int64
 	clockWarning, disputeWarning rate.Sometimes
 }
@@ -134,7 +134,9 @@ func (r *roundRunner) step(log *replica.Replica, current *summary, isLeader bool
 	input.WallClock, input.Uptime = protocol.NewTimestamp(r.now()), time.Since(r.startTime)
 	actions, err := r.core.Step(input)
 	status := r.core.GetStatus()
-	r.sealTimeAtStart.Store(int64(input.WallClock.Add(-status.SealClockOffset - input.Uptime)))
+	if status.HasMajorityClocks {
+		r.sealTimeAtStart.Store(int64(input.WallClock.Add(-status.SealClockOffset - input.Uptime)))
+	}
 	if previous := r.status.Swap(&status); previous.Equivocation == nil && status.Equivocation != nil {
 		r.logger.Error("members have signed different histories; `streamjury verify --follow` saves the proof", "round", status.Equivocation.Round)
 	}

@@ -56,14 +56,15 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 }
 
 // findSlot continues the clocks that date a seal, and the last seal, with the monotonic clock. After a step of the wall clocks
-// a keepalive would otherwise pay for a time in which its relay may be down.
-func (s *service) findSlot() (startMs, endMs int64) {
-	current, now := s.ledger.summary.Load(), protocol.NewTimestamp(s.config.Now())
-	if atStart := protocol.Timestamp(s.rounds.sealTimeAtStart.Load()); atStart != 0 {
-		now = atStart.Add(time.Since(s.rounds.startTime))
+// a keepalive would otherwise pay for a time in which its relay may be down. So would one dated by this node's clock alone.
+func (s *service) findSlot(at time.Time) (startMs, endMs int64, isKnown bool) {
+	current, atStart := s.ledger.summary.Load(), protocol.Timestamp(s.rounds.sealTimeAtStart.Load())
+	if atStart == 0 {
+		return 0, 0, false
 	}
-	now = max(now, current.view.Time.Add(time.Since(current.sealAppliedAt)))
-	return timeset.NewSlots(s.config.Genesis.Parameters, current.status.GetLaunchTimeMs()).Find(int64(now))
+	ledgerTime := max(atStart.Add(at.Sub(s.rounds.startTime)), current.view.Time.Add(at.Sub(current.sealAppliedAt)))
+	startMs, endMs = timeset.NewSlots(s.config.Genesis.Parameters, current.status.GetLaunchTimeMs()).Find(int64(ledgerTime))
+	return startMs, endMs, true
 }
 
 // submitPresence returns nil also for a report that the ledger will never take.

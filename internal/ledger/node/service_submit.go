@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
@@ -62,6 +63,11 @@ func (s *service) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*ap
 	}
 	if err := s.requireQuorum(); err != nil {
 		return nil, err
+	}
+	if request.KnownRecordCount > s.ledger.getRecordCount() {
+		if err := s.passBarrier(ctx); err != nil {
+			return nil, err
+		}
 	}
 	acceptsShared := s.ledger.summary.Load().view.RulesVersion >= transaction.SharedSignatureRulesVersion
 	batch := &submission{
@@ -137,11 +143,12 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 	reservedUnits := batch.reservedUnits
 	batch.reservedUnits = nil
 	done := make(chan struct{})
+	proposals := make([]consensus.Proposal, 0, commandCount)
 	for index, command := range commands {
 		if command == nil {
 			continue
 		}
-		s.replica.Submit(command, func(result any, err error) {
+		proposals = append(proposals, consensus.Proposal{Command: command, Done: func(result any, err error) {
 			if err != nil {
 				failure.Store(new(err))
 			} else {
@@ -158,8 +165,9 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 				s.submitter.fees.settle(reservedUnits, wasUnpaid.Load())
 				close(done)
 			}
-		})
+		}})
 	}
+	s.replica.SubmitAll(proposals...)
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

@@ -80,7 +80,8 @@ func (r *Replica) dispatchOutput() {
 	r.writes.put(output.Writes...)
 	for _, envelope := range output.Envelopes {
 		if introduction := envelope.GetIntroduction(); introduction != nil {
-			r.signIntroduction(introduction)
+			consensus.SignIntroduction(introduction, r.config.Key, r.config.Network)
+			envelope.HeldIntroductions = r.introductions.list()
 		}
 		r.transport.Send(envelope)
 	}

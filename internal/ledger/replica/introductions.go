@@ -8,11 +8,8 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
-
-const introductionDomain identity.Domain = "introduction"
 
 // heldIntroductions holds the newest Introduction that each peer has issued to this replica.
 type heldIntroductions struct {
@@ -28,12 +25,6 @@ func newHeldIntroductions(stored []*replicapb.Introduction) *heldIntroductions {
 		held.byIssuer[introduction.IssuerId] = introduction
 	}
 	return held
-}
-
-func (h *heldIntroductions) find(issuerID protocol.ReplicaID) *replicapb.Introduction {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.byIssuer[uint64(issuerID)]
 }
 
 func (h *heldIntroductions) add(introduction *replicapb.Introduction) {
@@ -68,21 +59,13 @@ func (r *Replica) runIntroductionWriter() error {
 	}
 }
 
-func encodeUnsigned(introduction *replicapb.Introduction) []byte {
-	unsigned := introduction.CloneVT()
-	unsigned.Signature = nil
-	encoded, _ := unsigned.MarshalVT() // The generated encoder has no failure path.
-	return encoded
-}
-
-func (r *Replica) signIntroduction(introduction *replicapb.Introduction) {
-	introduction.Signature = r.config.Key.Sign(introductionDomain, r.config.Network, encodeUnsigned(introduction))
-}
-
 // checkIntroduction passes on what this replica's own key has signed for holderKey.
-func (r *Replica) checkIntroduction(holderKey identity.PublicKey, introduction *replicapb.Introduction) {
-	if bytes.Equal(introduction.Member.GetKey(), holderKey[:]) &&
-		r.config.Key.Public().Verify(introductionDomain, r.config.Network, encodeUnsigned(introduction), introduction.Signature) {
-		r.postPeerEvent(func() { r.core.Introduce(introduction) })
+func (r *Replica) checkIntroduction(holderKey identity.PublicKey, hello *replicapb.Hello) {
+	introduction := hello.Introduction
+	if bytes.Equal(introduction.Member.GetKey(), holderKey[:]) && consensus.IsIntroductionSigned(introduction, r.config.Key.Public(), r.config.Network) {
+		for _, other := range hello.HeldIntroductions {
+			other.Member, other.Lineage = introduction.Member, introduction.Lineage
+		}
+		r.postPeerEvent(func() { r.core.Introduce(introduction, hello.HeldIntroductions...) })
 	}
 }

@@ -133,7 +133,7 @@ func (r *Replica) open() (err error) {
 	r.transport, err = peer.New(peer.Config{
 		ID: config.ID, Key: config.Key, Network: config.Network, Listener: config.Listener, Dial: config.Dial,
 		Logger: config.Logger, DroppedEnvelopes: r.metrics.droppedEnvelopes,
-		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveTransfer, GetIntroduction: r.introductions.find, OnIntroduction: r.checkIntroduction,
+		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveTransfer, ListIntroductions: r.introductions.list, OnIntroduction: r.checkIntroduction,
 		OnDisconnect: func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportDisconnect(id) }) },
 		OnReceiving:  func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportReceiving(id) }) },
 	})
@@ -144,8 +144,15 @@ func (r *Replica) open() (err error) {
 // retried across leader changes. done, which may be nil and must not block, is called exactly once: with the
 // result of Apply after the command is synced on a majority and applied here, or with an error.
 func (r *Replica) Submit(command []byte, done func(result any, err error)) {
-	if proposal := (consensus.Proposal{Command: command, Done: done}); !r.proposals.put(proposal) {
-		proposal.Finish(nil, ErrStopped)
+	r.SubmitAll(consensus.Proposal{Command: command, Done: done})
+}
+
+// SubmitAll is Submit for proposals that should share an entry of the log, and with it its signature and its messages.
+func (r *Replica) SubmitAll(proposals ...consensus.Proposal) {
+	if !r.proposals.put(proposals...) {
+		for _, proposal := range proposals {
+			proposal.Finish(nil, ErrStopped)
+		}
 	}
 }
 

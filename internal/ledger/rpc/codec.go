@@ -3,6 +3,7 @@ package rpc
 
 import (
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -26,7 +27,8 @@ func WithResponseLimit(maxBytes int) connect.ClientOption {
 }
 
 type generatedMessage interface {
-	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
 
@@ -34,12 +36,18 @@ type codec struct{}
 
 func (codec) Name() string { return "proto" }
 
-func (codec) Marshal(message any) ([]byte, error) {
+func (c codec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (codec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	switch message := message.(type) {
 	case generatedMessage:
-		return message.MarshalVT()
+		start, size := len(buffer), message.SizeVT()
+		buffer = slices.Grow(buffer, size)[:start+size]
+		_, err := message.MarshalToSizedBufferVT(buffer[start:])
+		return buffer, err
 	case proto.Message:
-		return proto.Marshal(message)
+		return proto.MarshalOptions{}.MarshalAppend(buffer, message)
 	}
 	return nil, fmt.Errorf("cannot marshal %T: not a protobuf message", message)
 }

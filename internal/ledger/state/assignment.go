@@ -48,14 +48,14 @@ func (s *State) prepareDraw() {
 	builder := s.newDrawBuilder(draw)
 	builder.limitReservations(s.liveStreams)
 	if isReview || retriesStarved {
-		builder.addStreams(s.liveStreams, isReplaced)
+		draw.Streams = collectInParallel(s.liveStreams, func(group []*stream) []*statepb.DrawStream { return builder.listStreams(group, isReplaced) })
 		return
 	}
 	var vacantStreams []*stream
 	for _, streamID := range s.vacantStreams.getSorted() {
 		vacantStreams = append(vacantStreams, lookUp(s.streams, streamID))
 	}
-	builder.addStreams(vacantStreams, isReplaced)
+	draw.Streams = builder.listStreams(vacantStreams, isReplaced)
 }
 
 // needsSubstitute lets a restart pass without moving any subscriber.
@@ -104,11 +104,9 @@ func (b *drawBuilder) getReservedCount(load positionLoad) uint64 {
 
 // limitReservations subtracts from each candidate the subscriptions that its streams cannot reserve.
 func (b *drawBuilder) limitReservations(streams []*stream) {
-	for _, current := range streams {
-		excessCount := current.positionLoad.subscriptionCount - b.getReservedCount(current.positionLoad)
-		if excessCount == 0 {
-			continue
-		}
+	getExcessCount := func(t *stream) uint64 { return t.positionLoad.subscriptionCount - b.getReservedCount(t.positionLoad) }
+	for _, current := range selectInParallel(streams, func(t *stream) bool { return getExcessCount(t) > 0 }) {
+		excessCount := getExcessCount(current)
 		for _, relayID := range current.Record.RelayIds {
 			if holder := b.candidatesByRow[b.relays.findRow(relayID)]; holder != nil {
 				holder.ReservedSubscriptionCount -= excessCount
@@ -117,13 +115,17 @@ func (b *drawBuilder) limitReservations(streams []*stream) {
 	}
 }
 
-// addStreams lists those of streams that the draw may change.
-func (b *drawBuilder) addStreams(streams []*stream, isReplaced map[uint32]bool) {
+// listStreams returns those of streams that the draw may change.
+func (b *drawBuilder) listStreams(streams []*stream, isReplaced map[uint32]bool) []*statepb.DrawStream {
 	// A rebalancing draw copies every open stream, so its copies share two backing arrays.
 	var storage []statepb.DrawStream
 	var relayIDs []uint32
 	if b.draw.MoveLimit > 0 {
-		storage, relayIDs = make([]statepb.DrawStream, 0, len(streams)), make([]uint32, 0, b.draw.PositionCount)
+		positionCount := 0
+		for current := range iteratePrefetched(streams, prefetchStreams) {
+			positionCount += len(current.Record.RelayIds)
+		}
+		storage, relayIDs = make([]statepb.DrawStream, 0, len(streams)), make([]uint32, 0, positionCount)
 	}
 	for current := range iteratePrefetched(streams, prefetchStreams) {
 		record, load := current.Record, current.positionLoad
@@ -143,10 +145,11 @@ func (b *drawBuilder) addStreams(streams []*stream, isReplaced map[uint32]bool) 
 			})
 		}
 	}
-	b.draw.Streams = slices.Grow(b.draw.Streams, len(storage))
+	listed := make([]*statepb.DrawStream, len(storage))
 	for index := range storage {
-		b.draw.Streams = append(b.draw.Streams, &storage[index])
+		listed[index] = &storage[index]
 	}
+	return listed
 }
 
 // completeDraw runs in each reveal.

@@ -168,7 +168,7 @@ func BenchmarkEpoch(b *testing.B) {
 				longest, epoch := map[string]time.Duration{}, network.GetEpoch()
 				measureEntry := func(name string, apply func() state.Outcome) {
 					start := time.Now()
-					encoded, _ := (&apiv1.Outcome{Events: apply().Events}).MarshalVT()
+					encoded := state.AppendEvents(nil, apply().Events)
 					if sha256.Sum256(encoded); network.GetEpoch() != epoch && longest["settlement"] == 0 {
 						name = "settlement"
 					}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
@@ -58,29 +59,30 @@ func (s *State) fundBudgets() {
 }
 
 // fundStreams gives each live stream the same fraction of what it lacks, so that all deposits run out together. A closed
-// stream returns the excess in the same settlement.
+// stream returns the excess in the same settlement, which also updates the positions' loads.
 func (s *State) fundStreams(owner *sponsor, available uint64) {
-	epochMs := uint64(s.parameters.EpochMs)
-	streams, deficits := make([]*stream, 0, owner.liveStreamCount), make([]uint64, 0, owner.liveStreamCount)
-	var totalDeficit uint64
-	for _, id := range owner.streamIDs {
+	epochMs, amounts := uint64(s.parameters.EpochMs), make([]uint64, len(owner.streamIDs))
+	visitInParallel(owner.streamIDs, func(index int, id protocol.StreamID) {
 		if owned := lookUp(s.streams, id); owned.isLive() {
 			target := scaleSaturating(owned.Record.Settings.PayPerEpoch, epochMs+uint64(owner.Budget.RunwayMs), epochMs)
-			deficit := subtractSaturating(min(target, s.supply), owned.Record.Deposit)
-			streams, deficits, totalDeficit = append(streams, owned), append(deficits, deficit), addSaturating(totalDeficit, deficit)
+			amounts[index] = subtractSaturating(min(target, s.supply), owned.Record.Deposit)
 		}
+	})
+	var totalDeficit uint64
+	for _, deficit := range amounts {
+		totalDeficit = addSaturating(totalDeficit, deficit)
 	}
 	total := min(available, totalDeficit)
 	if total == 0 {
 		return
 	}
 	var cumulativeDeficit, funded uint64
-	for index, owned := range streams {
-		cumulativeDeficit = addSaturating(cumulativeDeficit, deficits[index])
-		share := scaleSaturating(total, cumulativeDeficit, totalDeficit) - funded
-		s.addDeposit(owned, share)
-		funded += share
+	for index, deficit := range amounts {
+		cumulativeDeficit = addSaturating(cumulativeDeficit, deficit)
+		amounts[index] = scaleSaturating(total, cumulativeDeficit, totalDeficit) - funded
+		funded += amounts[index]
 	}
+	visitInParallel(owner.streamIDs, func(index int, id protocol.StreamID) { lookUp(s.streams, id).addDeposit(amounts[index]) })
 	s.balances[identity.PublicKey(owner.Key)] -= total
 	owner.Budget.Spent += total
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_BUDGET_FUNDING, total, newBalanceHolding(owner.Key), newDepositHolding(owner, 0))

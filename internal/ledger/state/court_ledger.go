@@ -61,13 +61,20 @@ func (l courtLedger) GetSponsorDeliveriesPerEpoch(sponsorID protocol.SponsorID) 
 }
 
 func (l courtLedger) SumUnconfirmedDeliveries() (deliveries uint64) {
-	for _, reported := range l.state.streams.elements {
-		if reported.Record.MessagesPerEpoch == 0 {
-			continue
+	sumGroup := func(group []*stream) []uint64 {
+		var sum uint64
+		for _, reported := range group {
+			if reported.Record.MessagesPerEpoch == 0 {
+				continue
+			}
+			if rateMs, audienceMs := l.state.getConfirmationTimesMs(reported.Record); !l.state.isReportCurrent(min(rateMs, audienceMs)) {
+				sum += reported.getDeliveries()
+			}
 		}
-		if rateMs, audienceMs := l.state.getConfirmationTimesMs(reported.Record); !l.state.isReportCurrent(min(rateMs, audienceMs)) {
-			deliveries += reported.getDeliveries()
-		}
+		return []uint64{sum}
+	}
+	for _, sum := range collectInParallel(l.state.streams.elements, sumGroup) {
+		deliveries += sum
 	}
 	// An issuer counts a subscriber that is cut off until its lease ends. The absent relays show sooner how many hosts are.
 	if totals := &l.state.totals; l.state.isSharedOutage() {

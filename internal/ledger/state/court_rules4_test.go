@@ -275,13 +275,49 @@ func TestFirstJuryOnASentinelsTotalLossIsTheLeast(t *testing.T) {
 	require.EqualValues(t, rules.LeastCountingSeatMessages, court.GetCurrentPanel(n.getOpenCase()).SeatMessageBudget)
 }
 
-func TestFollowUpThatFindsASharedOutageEndsTheCase(t *testing.T) {
+func TestJuryOnAnAbsenceEndsSoonAfterIt(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 10})
+	n.accuseOfDowntime(n.accusedID)
+	n.runAudits(epochLength / 2)
+	n.Silent[n.accusedID] = true
+	getPanel := func() *apiv1.Panel { return court.GetCurrentPanel(n.getOpenCase()) }
+	for end := n.GetTime().Add(epochLength / 2); getPanel().SeatMessageBudget > rules.LeastCountingSeatMessages; n.AdvanceRound() {
+		require.Less(t, n.GetTime(), end, "the absence has no jury")
+	}
+	delete(n.Silent, n.accusedID)
+	for end := n.GetTime().Add(epochLength / 4); n.GetTime() < end; {
+		n.AdvanceRound()
+	}
+	require.Equal(t, apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY, n.getOpenCase().NextPanelKind)
+	require.NotEqual(t, apiv1.CaseStatus_CASE_STATUS_VOTING, n.getOpenCase().Status)
+}
+
+// startSharedOutageInFollowUp returns once the follow-up jury of a dropper has met a shared outage.
+func startSharedOutageInFollowUp(t *testing.T) *courtNetwork {
 	n := launchCourtNetwork(t)
 	n.startFault(n.accusedID, relayFault{downPercent: 10})
 	n.accuseOfDowntime(n.accusedID)
 	n.runAudits(epochLength)
 	n.unreachableControlCount = 6
 	n.startFault(n.accusedID, relayFault{downPercent: 100, isUnreachable: true})
-	n.runAudits(epochLength / 2)
+	for end := n.GetTime().Add(epochLength); len(n.getOpenCase().Panels) < 2 || court.GetCurrentPanel(n.getOpenCase()).Downtime == nil; n.runAudits(time.Second) {
+		require.Less(t, n.GetTime(), end, "the follow-up jury has not voted")
+	}
+	return n
+}
+
+func TestSecondFollowUpThatFindsASharedOutageEndsTheCase(t *testing.T) {
+	n := startSharedOutageInFollowUp(t)
+	for end := n.GetTime().Add(epochLength / 2); len(n.listVerdicts()) == 0 && n.GetTime() < end; n.runAudits(time.Second) {
+		require.LessOrEqual(t, len(n.getOpenCase().Panels), 3)
+	}
 	require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_UNPAID}, n.listVerdicts())
+}
+
+func TestBriefSharedOutageInAFollowUpSavesNoDropper(t *testing.T) {
+	n := startSharedOutageInFollowUp(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 30})
+	n.runAudits(epochLength / 2)
+	n.requireStatus(relayEjected)
 }

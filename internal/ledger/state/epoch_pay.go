@@ -1,6 +1,7 @@
 package state
 
 import (
+	"runtime"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -88,33 +89,40 @@ func (s *State) ensureEpochPay(r *relay) *apiv1.EpochPay {
 }
 
 // recordSponsorPay takes a settlement's charges before any relay is paid, and the row of each of their relays in turn.
-func (s *State) recordSponsorPay(charges []apiv1.StreamCharge, relayRows []int32) {
+func (s *State) recordSponsorPay(charges []*apiv1.StreamCharge, relayRows []int32) {
 	// A relay's streams mostly have one sponsor, so its shares add up here until the sponsor changes.
 	type pendingPay struct {
 		sponsorID uint32
 		amount    uint64
 	}
-	pendingByRow := make([]pendingPay, len(s.relays.elements)+1)
-	flushPay := func(row int32) {
-		if pending := pendingByRow[row]; pending.sponsorID != 0 {
-			s.ensureSponsorPay(s.relays.elements[row-1], pending.sponsorID).Amount += pending.amount
-		}
-	}
-	for index := range charges {
-		charge := &charges[index]
-		for position, amount := range charge.RelayAmounts {
-			row := relayRows[position]
-			if pendingByRow[row].sponsorID != charge.SponsorId {
-				flushPay(row)
-				pendingByRow[row] = pendingPay{sponsorID: charge.SponsorId}
+	// Each core reads all charges, and records the shares of its own range of rows.
+	rowCount := len(s.relays.elements)
+	rangeCount := min(runtime.GOMAXPROCS(0), rowCount/groupSize+1)
+	runInParallel(rangeCount, func(rangeIndex int) {
+		firstIndex := rangeIndex * rowCount / rangeCount
+		relays := s.relays.elements[firstIndex : (rangeIndex+1)*rowCount/rangeCount]
+		pending, rows := make([]pendingPay, len(relays)), relayRows
+		flushPay := func(index int) {
+			if pending[index].sponsorID != 0 {
+				s.ensureSponsorPay(relays[index], pending[index].sponsorID).Amount += pending[index].amount
 			}
-			pendingByRow[row].amount += amount
 		}
-		relayRows = relayRows[len(charge.RelayAmounts):]
-	}
-	for row := range pendingByRow {
-		flushPay(int32(row))
-	}
+		for _, charge := range charges {
+			for position, row := range rows[:len(charge.RelayAmounts)] {
+				if index := int(row) - 1 - firstIndex; uint(index) < uint(len(pending)) {
+					if pending[index].sponsorID != charge.SponsorId {
+						flushPay(index)
+						pending[index] = pendingPay{sponsorID: charge.SponsorId}
+					}
+					pending[index].amount += charge.RelayAmounts[position]
+				}
+			}
+			rows = rows[len(charge.RelayAmounts):]
+		}
+		for index := range pending {
+			flushPay(index)
+		}
+	})
 }
 
 func (s *State) ensureSponsorPay(r *relay, sponsorID uint32) *apiv1.SponsorPay {

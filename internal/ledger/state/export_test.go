@@ -29,3 +29,9 @@ func (s *State) SkipIDs(relayCount, streamCount uint32) {
 	s.streams.lastID += streamCount
 	s.header.LastRelayId, s.header.LastStreamId = s.relays.lastID, s.streams.lastID
 }
+
+// SetGroupSize changes how many records one core takes at a time, and returns the previous number.
+func SetGroupSize(size int) (previous int) {
+	previous, groupSize = groupSize, size
+	return previous
+}

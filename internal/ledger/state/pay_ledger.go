@@ -21,8 +21,14 @@ func (s *State) newPayRules() pay.Rules {
 
 // activateEvidence converts the pay records of rules 3.
 func (s *State) activateEvidence() {
-	activated := evidence.New(payLedger{s})
-	activated.Activate(legacy.New(payLedger{s}, 3).TakeOpenTenures())
+	ended, activated := legacy.New(payLedger{s}, 3), evidence.New(payLedger{s})
+	startMs, endMs, wasDelayed := ended.FindExcusedDelay()
+	activated.Activate(ended.TakeOpenTenures())
+	// Rules 4 excuse no keepalive, so the delay becomes an outage, which the publishers report. No time is paid before epoch 1.
+	if wasDelayed && s.header.Epoch > 1 {
+		activated.RecordOutage(startMs, endMs)
+		s.listUnobservedTime(startMs, endMs)
+	}
 	s.pay = activated
 }
 
@@ -66,6 +72,12 @@ func iterateRelayStates(relays []*relay) iter.Seq[*statepb.RelayState] {
 		}
 	}
 }
+
+func (l payLedger) VisitRelays(visit func(int, *statepb.RelayState)) {
+	visitInParallel(l.state.relays.elements, func(index int, r *relay) { visit(index, r.RelayState) })
+}
+
+func (l payLedger) CountRelays() int { return len(l.state.relays.elements) }
 
 func (l payLedger) IterateStreams() iter.Seq[*statepb.StreamState] {
 	return func(yield func(*statepb.StreamState) bool) {

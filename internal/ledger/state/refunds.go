@@ -9,10 +9,8 @@ import (
 // which is nothing before rules 3.
 func (s *State) refundClosedStreams() {
 	var closing []*statepb.StreamState
-	for _, live := range s.liveStreams {
-		if live.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING {
-			closing = append(closing, live.StreamState)
-		}
+	for _, live := range selectInParallel(s.liveStreams, func(t *stream) bool { return t.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING }) {
+		closing = append(closing, live.StreamState)
 	}
 	for index, reserved := range s.pay.ListReserves(closing) {
 		if closed := lookUp(s.streams, closing[index].Record.Id); reserved > 0 {

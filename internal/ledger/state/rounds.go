@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -96,15 +95,23 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 		s.pending.Events = append(s.pending.Events, deductionEvents...)
 	}
 	s.header.MoveCount = 0
-	for _, r := range s.relays.elements {
-		r.PaidMs, r.UnpaidMs, r.CarriedUnpaidMs, r.load = 0, 0, 0, 0
-	}
+	visitInParallel(s.relays.elements, func(_ int, r *relay) { r.PaidMs, r.UnpaidMs, r.CarriedUnpaidMs, r.load = 0, 0, 0, 0 })
 	s.pay.StartEpoch()
 	// Rules 2 pay reported service at the current price, so they change nothing during an outage of the ledger.
 	appliesUpdates := s.rules.pricesServiceByEpoch || s.getUnobservedEndMs() < s.header.TimeMs
-	for _, current := range s.liveStreams {
+	resetStream := func(current *stream) {
 		current.EndedPeriods, current.ReportedServiceMs, current.CarriedServiceMs = nil, 0, 0
 		s.pay.StartStreamEpoch(current.StreamState)
+	}
+	// Before rules 4 the update of one stream can change another's time, so the order of all of them matters.
+	for _, current := range selectInParallel(s.liveStreams, func(current *stream) bool {
+		affectsOthers := s.rules.version < 4 || len(current.Record.IssuerAudiences) > 0 || current.hasDeferredSettings()
+		if !affectsOthers {
+			resetStream(current)
+		}
+		return affectsOthers
+	}) {
+		resetStream(current)
 		s.expireAudiences(current)
 		if s.rules.version < 4 { // Only rules 1 use the weights, but earlier snapshots store them.
 			s.updateLoads(current)
@@ -113,7 +120,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 			s.applyDeferredSettings(current)
 		}
 	}
-	s.liveStreams = slices.DeleteFunc(s.liveStreams, func(current *stream) bool { return !current.isLive() })
+	s.liveStreams = selectInParallel(s.liveStreams, (*stream).isLive)
 	if s.rules.pricesServiceByEpoch {
 		s.postponeUnobservedReductions()
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -16,7 +17,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const (
@@ -271,21 +271,46 @@ func TestActivationConvertsOpenPeriods(t *testing.T) {
 	require.NoError(t, network.CheckInvariants())
 }
 
+// The outage ends before the activation, spans it or follows it. One of the six relays holds no position.
 func TestLedgerOutageAtTheActivationIsNoRelaysUnpaidTime(t *testing.T) {
-	checkOutage := func(duration time.Duration) error {
-		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
-		network.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
-		network.AdvanceTime(epochLength - 16*time.Second)
-		runLedgerOutage(network, duration)
-		network.AdvanceEpochs(2)
-		if unpaidMs := sumUnpaidMs(network, 1); unpaidMs != 0 {
-			return fmt.Errorf("relay 1 has unpaid_ms %d after a ledger outage of %v, expected 0", unpaidMs, duration)
+	for lead := 2 * time.Second; lead <= 46*time.Second; lead += 7 * time.Second {
+		for duration := 6 * time.Second; duration <= 46*time.Second; duration += 4 * time.Second {
+			for _, reconnectDelay := range []time.Duration{0, 4 * time.Second} {
+				network := populateAndLaunch(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 6, newOrder("quotes", 5, 600, 1<<30))
+				network.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
+				network.AdvanceTime(epochLength - lead)
+				start := network.GetTime()
+				runLedgerOutage(network, duration)
+				sealRounds(network, reconnectDelay)
+				network.AdvanceTime(time.Minute)
+				for _, relayID := range network.GetStream(1).RelayIds {
+					network.MustSubmit(publisher, newServiceReport(protocol.RelayID(relayID), start, network.GetTime()))
+				}
+				for network.GetEpoch() < 3 {
+					network.AdvanceRound()
+				}
+				description := fmt.Sprintf("outage of %v from %v before the activation, reconnect delay %v", duration, lead, reconnectDelay)
+				for relayID := protocol.RelayID(1); relayID <= 6; relayID++ {
+					assert.Zero(t, sumUnpaidMs(network, relayID), "relay %d, %s", relayID, description)
+				}
+				assert.EqualValues(t, 2*600, network.GetStream(1).TotalPaid, description)
+				require.NoError(t, network.CheckInvariants())
+			}
 		}
-		return nil
 	}
-	require.NoError(t, checkOutage(30*time.Second))
-	require.NoError(t, checkOutage(40*time.Second))
-	expectedfailure.Require(t, "outage-at-activation-is-unpaid", checkOutage(34*time.Second), "has unpaid_ms 10000 ")
+}
+
+func TestLedgerOutageAtTheActivationPaysNoStoppedRelay(t *testing.T) {
+	const lead = 16 * time.Second
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
+	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
+	network.AdvanceTime(epochLength - lead)
+	network.Silent[1] = true
+	runLedgerOutage(network, 34*time.Second)
+	network.AdvanceEpochs(2)
+	// The relay earns 1 a second, and its last keepalive covers at most two slots.
+	require.LessOrEqual(t, network.GetRelay(1).TotalPaid, uint64((epochLength-lead+2*slotLength)/time.Second))
+	require.Greater(t, network.GetRelay(2).TotalPaid, uint64(2*600))
 }
 
 // All nodes stop just after a round, before their reports of the previous slot are applied.

@@ -79,12 +79,12 @@ func (s *State) isReportCurrent(reportedAtMs int64) bool {
 
 // sumCurrentDeliveries returns the stream's ServedDeliveries if both of its reports are current, and otherwise 0. It reads
 // no relay's record, which a scan of all positions would mostly wait for.
-func (s *State) sumCurrentDeliveries(observed *stream, holderRows []int32, accounts []relayAccount) (deliveries uint64) {
+func (s *State) sumCurrentDeliveries(observed *stream, holderRows []int32, statuses []relayStatus) (deliveries uint64) {
 	if rateMs, audienceMs := s.getConfirmationTimesMs(observed.Record); !s.isReportCurrent(rateMs) || !s.isReportCurrent(audienceMs) {
 		return 0
 	}
 	for position := range observed.Record.RelayIds {
-		if accounts[holderRows[position]].isPresent {
+		if statuses[holderRows[position]].isPresent {
 			deliveries += observed.getPositionDeliveries(position)
 		}
 	}

@@ -100,9 +100,13 @@ func (s *State) GetKeyChange(id protocol.StreamID) *apiv1.KeyChange {
 	return nil
 }
 
+func (t *stream) hasDeferredSettings() bool {
+	return t.Record.NextPayPerEpoch != 0 || t.Record.NextRelayCount != 0
+}
+
 func (s *State) applyDeferredSettings(changed *stream) {
 	record := changed.Record
-	if record.NextPayPerEpoch == 0 && record.NextRelayCount == 0 {
+	if !changed.hasDeferredSettings() {
 		return
 	}
 	s.pay.EndPrice(changed.StreamState)

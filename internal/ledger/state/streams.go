@@ -34,14 +34,14 @@ func (t *stream) isLive() bool { return t.Record.Status != apiv1.StreamStatus_ST
 // addFunding takes an amount that the caller has debited from the sponsor's account.
 func (s *State) addFunding(funded *stream, amount uint64) {
 	owner := lookUp(s.sponsors, funded.Record.SponsorId)
-	s.addDeposit(funded, amount)
+	funded.addDeposit(amount)
+	s.updatePositionLoad(funded)
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_FUNDING, amount, newBalanceHolding(owner.Key), newDepositHolding(owner, funded.Record.Id))
 }
 
-func (s *State) addDeposit(funded *stream, amount uint64) {
-	funded.Record.Deposit += amount
-	funded.Record.TotalFunded = addSaturating(funded.Record.TotalFunded, amount)
-	s.updatePositionLoad(funded)
+func (t *stream) addDeposit(amount uint64) {
+	t.Record.Deposit += amount
+	t.Record.TotalFunded = addSaturating(t.Record.TotalFunded, amount)
 }
 
 func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stream {

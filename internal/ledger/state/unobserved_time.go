@@ -22,17 +22,25 @@ func (s *State) getUnobservedEndMs() int64 {
 
 // recordUnobservedTime runs before the ledger time advances towards nowMs.
 func (s *State) recordUnobservedTime(nowMs int64) {
+	startMs, isOutage := s.header.TimeMs, true
+	if s.getUnobservedEndMs() <= s.header.TimeMs {
+		startMs, isOutage = s.pay.FindOutage(nowMs)
+		isOutage = isOutage && s.header.LaunchTimeMs != 0 && nowMs > s.header.LaunchTimeMs
+	}
+	if isOutage {
+		s.listUnobservedTime(startMs, nowMs)
+	}
+}
+
+// listUnobservedTime extends the last period if that ends after the ledger time, or already reaches endMs.
+func (s *State) listUnobservedTime(startMs, endMs int64) {
 	header := s.header
-	if s.getUnobservedEndMs() <= header.TimeMs {
-		startMs, isOutage := s.pay.FindOutage(nowMs)
-		if !isOutage || header.LaunchTimeMs == 0 || nowMs <= header.LaunchTimeMs {
-			return
-		}
+	if s.getUnobservedEndMs() <= header.TimeMs && s.getUnobservedEndMs() < endMs {
 		period := &apiv1.Period{StartMs: max(startMs, s.getUnobservedEndMs(), header.LaunchTimeMs)}
 		header.UnobservedPeriods = append(header.UnobservedPeriods, &statepb.UnobservedPeriod{Period: period})
 	}
 	last := header.UnobservedPeriods[len(header.UnobservedPeriods)-1]
-	last.Period.EndMs, last.LastRound = max(last.Period.EndMs, nowMs), header.SealedRound+s.countRounds(2*s.getServiceReportDelayMs()+s.parameters.EpochMs)
+	last.Period.EndMs, last.LastRound = max(last.Period.EndMs, endMs), header.SealedRound+s.countRounds(2*s.getServiceReportDelayMs()+s.parameters.EpochMs)
 }
 
 // getServiceReportDelayMs is enough time for a publisher to reconnect and report.

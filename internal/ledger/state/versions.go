@@ -268,6 +268,11 @@ func (s *State) activateNextRules() {
 func (s *State) activateRules3() {
 	s.retirePreviousKeys()
 	s.activateCourtRules3()
+	for _, r := range s.relays.elements {
+		if r.Record.NoticeEndsAtMs != 0 { // addWithdrawableEpoch now shows a later epoch.
+			s.markRelayChanged(r)
+		}
+	}
 }
 
 // activateRules4 converts a state of rules 3.

@@ -18,6 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/verifier"
 )
@@ -217,4 +218,17 @@ func TestFirstSealCorrectsAGenesisFromTheFuture(t *testing.T) {
 		created.SealRound(now.Add(-time.Hour))
 		require.Equal(t, isCorrected, created.GetTime() == now, "rules %d", version)
 	}
+}
+
+// The stream has no deposit, so no payment reports the relay.
+func TestActivationOfRules3ReportsTheLaterWithdrawalOfALeavingRelay(t *testing.T) {
+	network := populateAndLaunch(statetest.NewNetworkWithRules(t, epochLength, 2), 5, newOrder("quotes", 5, 600, 0))
+	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 3})
+	network.AdvanceTime(epochLength * 3 / 4)
+	network.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
+	network.AdvanceTime(epochLength/4 - epochLength/300)
+	previousEpoch := network.GetRelay(1).WithdrawableEpoch
+	outcome := network.SealRound(network.GetNextEpochEnd())
+	require.Equal(t, previousEpoch+1, network.GetRelay(1).WithdrawableEpoch)
+	require.Contains(t, outcome.Changes.Relays, protocol.RelayID(1))
 }

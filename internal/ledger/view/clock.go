@@ -49,8 +49,9 @@ func (c *networkClock) observeRound(ledgerTime protocol.Timestamp) (correction t
 		return 0, false
 	}
 	c.latestLedgerTime = ledgerTime
-	switch lag := c.anchorTime.Add(time.Since(c.anchoredAt)).Sub(ledgerTime.Time()); {
-	case lag <= c.roundLength+agreed.MaxUpdateDelay:
+	lag, maxLag := c.anchorTime.Add(time.Since(c.anchoredAt)).Sub(ledgerTime.Time()), c.roundLength+agreed.MaxUpdateDelay
+	switch {
+	case lag <= maxLag:
 		correction = max(0, -lag)
 	case !c.queriedAt.IsZero() && ledgerTime > c.queriedTime:
 		if provenLead := lag - time.Since(c.queriedAt); provenLead > 0 {
@@ -61,6 +62,9 @@ func (c *networkClock) observeRound(ledgerTime protocol.Timestamp) (correction t
 		return 0, c.laggingCount%lateRoundsPerQuery == 0
 	}
 	c.anchorTime, c.laggingCount, c.queriedAt = c.anchorTime.Add(correction), 0, time.Time{}
+	if lag+correction > maxLag { // The proof falls short by the query's duration, so the clock may still be that far ahead.
+		c.laggingCount++
+	}
 	return correction, false
 }
 
@@ -78,8 +82,8 @@ func (c *networkClock) getProvenLag() time.Duration {
 	return max(0, c.queriedTime.Sub(c.latestLedgerTime))
 }
 
-// GetNetworkTime returns the ledger's time, to within a round. isSynchronized is false while that rests on the wall
-// clock at the view's creation. The result can jump, so measure durations with time.Now.
+// GetNetworkTime returns the ledger's time, to within a round. isSynchronized is false until a round confirms it, and
+// while the latest round does not. The result can jump, so measure durations with time.Now.
 func (v *View) GetNetworkTime() (now time.Time, isSynchronized bool) { return v.clock.getTime() }
 
 // Now returns the time of GetNetworkTime.

@@ -75,3 +75,27 @@ func TestOnlyAQueryProvesThatTheViewLags(t *testing.T) {
 	clock.observeRound(current)
 	require.Zero(t, clock.getProvenLag())
 }
+
+func TestQueryThatSpansALedgerOutageLeavesNoWrongClockSynchronized(t *testing.T) {
+	const roundLength, outageLength = 2 * time.Second, 12 * time.Second
+	// The query proves a part of the first skew, and none of the second.
+	for _, skew := range []time.Duration{time.Hour, outageLength - roundLength} {
+		synctest.Test(t, func(t *testing.T) {
+			clock := newNetworkClock(time.Now().Add(skew), roundLength)
+			queryStart := time.Now()
+			clock.observeRound(protocol.NewTimestamp(queryStart))
+			time.Sleep(outageLength)
+			clock.observeQuery(queryStart, protocol.NewTimestamp(queryStart))
+			for range lateRoundsPerQuery {
+				deliverRound(clock, 0)
+				now, isSynchronized := clock.getTime()
+				require.False(t, isSynchronized, "skew %v: the synchronized clock is %v ahead", skew, time.Until(now))
+				time.Sleep(roundLength)
+			}
+			deliverRound(clock, 0)
+			now, isSynchronized := clock.getTime()
+			require.True(t, isSynchronized)
+			require.WithinDuration(t, time.Now(), now, 0, "skew %v", skew)
+		})
+	}
+}

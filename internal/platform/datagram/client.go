@@ -149,7 +149,7 @@ func (r *partialResponse) addPacket(packetType byte, body []byte) (isComplete bo
 	switch {
 	case packetType == typeDecline:
 		return false, ErrDeclined
-	case packetType == typeBusy && len(body) >= overload.DurationSize:
+	case packetType == typeBusy && len(body) == overload.DurationSize: // A part with a damaged type is longer.
 		return false, &overload.BusyError{RetryDelay: overload.ParseDuration(body)}
 	case packetType != typePart || len(body) <= 2:
 		return false, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/datagram"
 	"github.com/streamjury/streamjury/internal/platform/datagram/datagramtest"
 	"github.com/streamjury/streamjury/internal/platform/overload"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const (
@@ -149,6 +150,23 @@ func TestReplayGetsNoNewAnswerAndFewPackets(t *testing.T) {
 		f.SendPacket(replay)
 		require.Len(t, f.listPackets(typeDecline), 2, "the key has expired")
 		require.EqualValues(t, 1, f.answerCount.Load())
+	})
+}
+
+func TestDamagedRefusalStatesNoLongerDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, 1, func(packet *datagramtest.Packet) bool { // The server refuses for 1 s once it has sent each copy.
+			if packet.Content[0] == typeBusy {
+				packet.Content[9] ^= 0x80
+			}
+			return packet.Content[0] != typePart
+		})
+		_, err := f.runExchange(t)
+		var violation error
+		if refusal := overload.FindRefusal(err); refusal != nil && refusal.RetryDelay > time.Second {
+			violation = refusal
+		}
+		expectedfailure.Require(t, "damaged-refusal-delays-join", violation, "retry in 3m")
 	})
 }
 

@@ -101,10 +101,22 @@ func (s Secret) deriveTicketKey(account string, issuedAt protocol.Timestamp) []b
 	return digest[:KeySize]
 }
 
+// Tagger keeps the key of its latest tag, which the tickets of a watchlist share. The zero value is ready for use.
+type Tagger struct {
+	secret  Secret
+	account string
+	day     int64
+	key     cipher.Block
+	buffer  [aes.BlockSize]byte
+}
+
 // ComputeTag returns Ticket.revocation_tag.
-func (s Secret) ComputeTag(account string, subscriber identity.PublicKey, issuedAt protocol.Timestamp) uint64 {
-	block, _ := aes.NewCipher(s.deriveTicketKey(account, issuedAt)) // It fails only for another key size.
-	return computeTag(block, subscriber[:], make([]byte, aes.BlockSize))
+func (t *Tagger) ComputeTag(secret Secret, account string, subscriber identity.PublicKey, issuedAt protocol.Timestamp) uint64 {
+	if day := int64(issuedAt) / KeyPeriod.Milliseconds(); t.key == nil || t.secret != secret || t.account != account || t.day != day {
+		t.secret, t.account, t.day = secret, account, day
+		t.key, _ = aes.NewCipher(secret.deriveTicketKey(account, issuedAt)) // It fails only for another key size.
+	}
+	return computeTag(t.key, subscriber[:], t.buffer[:])
 }
 
 // computeTag returns the first 8 bytes of the AES encryption of the first half of the subscriber key.

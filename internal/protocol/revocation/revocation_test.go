@@ -18,6 +18,8 @@ const day = revocation.KeyPeriod
 var (
 	sponsorKey, subscriber = identity.GenerateKey(), identity.GenerateKey().Public()
 	now                    = protocol.Timestamp(0).Add(100*day + time.Hour)
+	// The tests share one Tagger, so each change of its secret, account or day must replace its key.
+	tagger revocation.Tagger
 )
 
 // newSecrets returns both sides of a new service key's secret.
@@ -38,15 +40,15 @@ func TestRevocationMatchesOnlyItsAccountsUnexpiredTickets(t *testing.T) {
 	sponsorSide, issuerSide := newSecrets(t)
 	list := new(revocation.List).Update([]*apiv1.Revocation{revokeAccount("alice", sponsorSide)})
 	for age, isRevoked := range map[time.Duration]bool{2 * day: false, day: true, 0: true, -day: true, -2 * day: false} {
-		require.Equal(t, isRevoked, list.IsTicketRevoked(subscriber, issuerSide.ComputeTag("alice", subscriber, now.Add(-age)), 0, now), "age %s", age)
+		require.Equal(t, isRevoked, list.IsTicketRevoked(subscriber, tagger.ComputeTag(issuerSide, "alice", subscriber, now.Add(-age)), 0, now), "age %s", age)
 	}
-	require.False(t, list.IsTicketRevoked(subscriber, issuerSide.ComputeTag("bob", subscriber, now), 0, now))
-	require.NotEqual(t, issuerSide.ComputeTag("alice", subscriber, now), issuerSide.ComputeTag("alice", sponsorKey.Public(), now), "a relay can link an account's tickets")
+	require.False(t, list.IsTicketRevoked(subscriber, tagger.ComputeTag(issuerSide, "bob", subscriber, now), 0, now))
+	require.NotEqual(t, tagger.ComputeTag(issuerSide, "alice", subscriber, now), tagger.ComputeTag(issuerSide, "alice", sponsorKey.Public(), now), "a relay can link an account's tickets")
 }
 
 func TestConnectionIsTestedAgainstEachKeyOnce(t *testing.T) {
 	sponsorSide, issuerSide := newSecrets(t)
-	tag, alice, bob := issuerSide.ComputeTag("alice", subscriber, now), revokeAccount("alice", sponsorSide), revokeAccount("bob", sponsorSide)
+	tag, alice, bob := tagger.ComputeTag(issuerSide, "alice", subscriber, now), revokeAccount("alice", sponsorSide), revokeAccount("bob", sponsorSide)
 	first := new(revocation.List).Update([]*apiv1.Revocation{bob})
 	both := []*apiv1.Revocation{alice, bob}
 	second := first.Update(both)

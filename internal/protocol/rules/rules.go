@@ -61,7 +61,8 @@ const (
 // Downtime.
 const (
 	// ControlRelayCount is the number of other relays that a juror tries before it votes that a relay is unreachable.
-	// With 16% of stake unreachable, a juror finds UnreachableControlPercent of them so with probability 0.88.
+	// With 16% of stake unreachable, a juror finds UnreachableControlPercent of them so with probability 0.88. Under rules 4
+	// it tries as many more after one or two failures, which makes that 0.96.
 	ControlRelayCount = 30
 	// UnreachableControlPercent of a juror's control relays show a shared outage. It is midway between the 5% of the
 	// pool that may drop at once (P3) and ColludingStakePercent.

@@ -28,7 +28,7 @@ type Terms struct {
 	Subscriber identity.PublicKey
 	// Relay holds the slot's position.
 	Relay protocol.RelayID
-	// RevocationTag is the result of revocation.Secret.ComputeTag. 0 selects a pseudorandom one, for a holder without an account.
+	// RevocationTag is the result of revocation.Tagger.ComputeTag. 0 selects a pseudorandom one, for a holder without an account.
 	RevocationTag uint64
 	// Limits are those of the first stages, from ListBatchLimits. With IsUnlimited a stage without a limit follows them.
 	Limits      []uint32

@@ -103,7 +103,7 @@ func TestWithholdingReceiptCoversEveryField(t *testing.T) {
 
 func TestReceiptIsSentWithTheProbabilityOfItsClaim(t *testing.T) {
 	loss := ticket.EpochLoss{TotalCount: 100, LossCount: 2, OutageCount: 5}
-	for minMillionths, probability := range map[uint32]float64{1: 0.15, 300_000: 0.3} {
+	for minMillionths, probability := range map[uint32]float64{1: 0.25, 300_000: 0.3} {
 		require.InDelta(t, probability, ticket.GetReceiptProbability(loss.DrawReceipt(minMillionths, probability-1e-6)), 1e-9)
 		require.Nil(t, loss.DrawReceipt(minMillionths, probability))
 	}

@@ -16,6 +16,10 @@ const withholdingDomain identity.Domain = "withholding-receipt"
 // Million is the denominator of the shares in grants and withholding receipts.
 const Million = 1_000_000
 
+// receiptsPerLoss makes a receipt certain at the ejected loss. The counter scales up one that is less probable, and its account's
+// limit then cuts it off (journal/receipt-probability.md). It must be at least rules.WithholdingMultiplier.
+const receiptsPerLoss = 100 / rules.EjectedLossPercent
+
 // EpochLoss counts one subscription's batches in one epoch. A batch is lost when the primary relay did not deliver it
 // and a backup did; failures of the subscriber's own link are left out.
 type EpochLoss struct {
@@ -51,8 +55,8 @@ func (l EpochLoss) DrawReceipt(minReceiptMillionths uint32, uniform float64) *ap
 // GetReceiptProbability returns the probability with which a subscriber sends receipt. The issuer divides by it, so a
 // receipt withholds at most its subscription's whole duration.
 func GetReceiptProbability(receipt *apiv1.WithholdingReceipt) float64 {
-	withheld := rules.WithholdingMultiplier*uint64(receipt.GetLossMillionths()) + uint64(receipt.GetOutageMillionths())
-	return float64(min(Million, max(1, withheld, uint64(receipt.GetMinReceiptMillionths())))) / Million
+	weighted := receiptsPerLoss*uint64(receipt.GetLossMillionths()) + uint64(receipt.GetOutageMillionths())
+	return float64(min(Million, max(1, weighted, uint64(receipt.GetMinReceiptMillionths())))) / Million
 }
 
 // The signed payload is the ticket's payload (80) | relay ID (4) | epoch (8) | duration (8) | loss share (4) |

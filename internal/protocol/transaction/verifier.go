@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,30 +22,27 @@ const signerKeyCount = 16_384
 // verifiedDigests spares a node the second and third check of a transaction that its API takes, applies and confirms.
 var verifiedDigests digestCache
 
-// maxGenerationSize holds half a second of transactions at the highest measured rate.
-const maxGenerationSize = 1 << 15
-
-// digestCache holds the last maxGenerationSize to twice as many digests.
+// digestCache keeps the last digest of each slot. A digest outlasts the next 600, which are 10 ms at the highest measured
+// rate, with a probability of 99%.
 type digestCache struct {
-	mutex             sync.Mutex
-	current, previous map[protocol.Hash]struct{}
+	mutex sync.Mutex
+	slots [1 << 16]protocol.Hash
+}
+
+func (c *digestCache) getSlot(digest protocol.Hash) *protocol.Hash {
+	return &c.slots[binary.LittleEndian.Uint16(digest[:])]
 }
 
 func (c *digestCache) contains(digest protocol.Hash) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, isCurrent := c.current[digest]
-	_, isPrevious := c.previous[digest]
-	return isCurrent || isPrevious
+	return *c.getSlot(digest) == digest
 }
 
 func (c *digestCache) add(digest protocol.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current == nil || len(c.current) == maxGenerationSize {
-		c.current, c.previous = map[protocol.Hash]struct{}{}, c.current
-	}
-	c.current[digest] = struct{}{}
+	*c.getSlot(digest) = digest
 }
 
 // Verifier checks the signatures of many transactions at once. It is not safe for concurrent use.
@@ -56,6 +54,7 @@ type Verifier struct {
 	positions map[protocol.Hash]int
 	roots     rootComputer
 	buffer    []byte
+	isPooled  bool
 }
 
 type addedTransaction struct {
@@ -64,15 +63,24 @@ type addedTransaction struct {
 	position int
 }
 
+// idleVerifiers keeps the buffers of a verifier, which are larger than the transactions.
+var idleVerifiers = sync.Pool{New: func() any { return newVerifier(signerKeys) }}
+
+func newVerifier(keys identity.TableCache) *Verifier {
+	return &Verifier{batch: identity.NewBatchVerifier(keys), positions: map[protocol.Hash]int{}}
+}
+
 // NewVerifier returns a verifier for one call of Verify.
 func NewVerifier(network protocol.NetworkID) *Verifier {
-	return &Verifier{network: network, batch: identity.NewBatchVerifier(signerKeys), positions: map[protocol.Hash]int{}}
+	verifier := idleVerifiers.Get().(*Verifier)
+	verifier.network, verifier.isPooled = network, true
+	return verifier
 }
 
 // NewLibraryVerifier is NewVerifier without tables. A history that it checks then does not depend on their arithmetic.
 func NewLibraryVerifier(network protocol.NetworkID) *Verifier {
-	verifier := NewVerifier(network)
-	verifier.batch = identity.NewBatchVerifier(untabledSignerKeys)
+	verifier := newVerifier(untabledSignerKeys)
+	verifier.network = network
 	return verifier
 }
 
@@ -110,6 +118,11 @@ func (v *Verifier) Verify() []error {
 		if added.position >= 0 && !isValid[added.position] {
 			errs[index] = Reject(BadSignature, "signature does not verify for signer %s on network %s", added.signer, v.network)
 		}
+	}
+	if v.isPooled {
+		clear(v.positions)
+		v.added = v.added[:0]
+		idleVerifiers.Put(v)
 	}
 	return errs
 }

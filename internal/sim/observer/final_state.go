@@ -12,9 +12,10 @@ import (
 
 // FinalState is the ledger's state after the run.
 type FinalState struct {
-	Status  *apiv1.NetworkStatus
-	Relays  []*apiv1.Relay
-	Streams []*apiv1.Stream
+	Status    *apiv1.NetworkStatus
+	Relays    []*apiv1.Relay
+	Streams   []*apiv1.Stream
+	OpenCases []*apiv1.Case
 	// OwnerBalances is indexed by relay index.
 	OwnerBalances []protocol.Amount
 	// OtherBalances is the sum over the admin's, the sponsor's and the counters' accounts.
@@ -47,6 +48,7 @@ func (o *Observer) CheckFinalState(state *FinalState, settlements map[protocol.E
 	for _, relay := range state.Relays {
 		o.registerRelay(relay)
 	}
+	o.recordHistories(state)
 	o.measureCartelPositions()
 	model := o.newPayModel()
 	for _, acknowledged := range o.record.Settlements {

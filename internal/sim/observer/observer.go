@@ -41,7 +41,8 @@ type Observer struct {
 	eventHashes []protocol.Hash
 	decisions   map[uint64]*decision
 	// flagCounts holds the flags of each case that are included in record.FlagCount.
-	flagCounts map[uint64]int
+	flagCounts  map[uint64]int
+	closedCases []*apiv1.Case
 	// suspensionTimes is keyed by relay ID.
 	suspensionTimes map[uint32][]time.Duration
 	// The totals of pay are keyed by relay ID, and include the epochs after the traffic time.

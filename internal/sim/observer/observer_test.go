@@ -137,11 +137,33 @@ func TestKeptPayExcludesDeductionsAndForfeits(t *testing.T) {
 	require.Equal(t, []record.EpochPay{{Kept: 200, Assigned: 500}}, observed.Relays[1].Epochs)
 }
 
-func TestRecordWaitsUntilTheNextPanel(t *testing.T) {
-	delayed := newHistory(t)
-	delayed.ejection.SentinelEvidence, delayed.ejection.ClosedAtMs = []*apiv1.SentinelEvidence{{FiledAtMs: 1000}}, 10_000
-	delayed.ejection.Panels[0].DrawnAtMs = 8000
-	require.Equal(t, []workload.Interval{{Start: 81 * time.Second, End: 88 * time.Second}}, delayed.observe().RecordWaits)
+func TestRecordWaitsUntilTheNextPanelExceptBehindAFollowUpJury(t *testing.T) {
+	for runningKind, expectedStart := range map[apiv1.PanelKind]time.Duration{
+		apiv1.PanelKind_PANEL_KIND_SCREENING: 81 * time.Second, apiv1.PanelKind_PANEL_KIND_FIRST_JURY: 81 * time.Second, apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY: 85 * time.Second,
+	} {
+		delayed := newHistory(t)
+		delayed.ejection.SentinelEvidence, delayed.ejection.ClosedAtMs = []*apiv1.SentinelEvidence{{FiledAtMs: 1000}}, 10_000
+		delayed.ejection.Panels[0].DrawnAtMs = 8000
+		running := &apiv1.Panel{Kind: runningKind, DrawnAtMs: 500, Seats: []uint32{1}, Votes: []*apiv1.Vote{{CastAtMs: 5000}}}
+		delayed.ejection.Panels = slices.Insert(delayed.ejection.Panels, 0, running)
+		expected := record.RecordWait{Interval: workload.Interval{Start: expectedStart, End: 88 * time.Second}, RelayIndex: 1, FollowUpTime: expectedStart - 81*time.Second}
+		require.Equal(t, []record.RecordWait{expected}, delayed.observe().RecordWaits, runningKind)
+	}
+}
+
+func TestHistoryListsClosedAndOpenCases(t *testing.T) {
+	planted := newHistory(t)
+	filed := &apiv1.SentinelRecord{Charge: apiv1.Charge_CHARGE_UNAVAILABLE, HasPathFaults: true, Samples: &apiv1.SampleSummary{SampleCount: 40, UnavailableCount: 4}}
+	planted.state.Status.LaunchTimeMs, planted.ejection.ClosedAtMs = 1000, 10_000
+	planted.state.OpenCases = []*apiv1.Case{{Id: 2, AccusedId: 1, SentinelEvidence: []*apiv1.SentinelEvidence{{FiledAtMs: 3000, Record: filed}}}}
+	panel := planted.ejection.Panels[0]
+	panel.Kind, panel.DrawnAtMs, panel.SeatMessageBudget, panel.Votes[0].CastAtMs = apiv1.PanelKind_PANEL_KIND_FIRST_JURY, 5000, 60, 9000
+	relays := planted.observe().Relays
+	require.Equal(t, []record.CaseStep{{AtS: 2, CaseID: 2, Kind: "path_fault_accusation", Detail: "unavailable; 4 of 40 samples failed"}}, relays[0].History)
+	require.Equal(t, []record.CaseStep{
+		{AtS: 4, CaseID: 1, Kind: "first_jury", Detail: "60 messages a seat; 21 seats, 21 guilty by 8 s"},
+		{AtS: 9, CaseID: 1, Kind: "verdict", Detail: "ejected_and_slashed"},
+	}, relays[1].History)
 }
 
 func TestEachViolationIsFound(t *testing.T) {

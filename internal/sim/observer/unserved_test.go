@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/workload"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestStreamIsUnservedOnlyWithADishonestRelayAndNoReachableHonestOne(t *testing.T) {
@@ -41,4 +43,26 @@ func TestStreamIsUnservedOnlyWithADishonestRelayAndNoReachableHonestOne(t *testi
 		observer.MeasureUnservedPeriods([]workload.Dropper{{RelayIndex: firstDropper - 1}, {RelayIndex: secondDropper - 1}})
 		require.Equal(t, test.expected, observer.GetRecord().UnservedPeriods[0], name)
 	}
+}
+
+func TestStreamStaysUnservedWhileItsPublisherCannotLearnTheNewRoute(t *testing.T) {
+	text := strings.Replace(testScenario, "relays = { count = 2,", "dropper = [{ strategy = \"random\", count = 1, start_min_s = 10, start_max_s = 10 }]\nrelays = { count = 3,", 1)
+	runPlan, err := plan.New(plan.Input{ScenarioText: text, Hosts: []plan.Host{{Name: "127.0.0.1"}}, BasePort: plan.DefaultBasePort})
+	require.NoError(t, err)
+	// The publisher and the dropper, relay 1, are cut off from 40 s to 80 s. The ledger replaces the dropper at 60 s.
+	runPlan.Processes[plan.RolePublisher][0].Site, runPlan.Processes[plan.RoleRelay][0].Site = 0, 0
+	observer := New(runPlan)
+	for index, process := range runPlan.Processes[plan.RoleRelay] {
+		observer.registerRelay(&apiv1.Relay{Id: uint32(index + 1), Address: process.Address})
+	}
+	observer.RecordRoute(&apiv1.StreamRoute{StreamId: 1, Relays: []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 2}}}, -workload.Never)
+	observer.RecordRoute(&apiv1.StreamRoute{StreamId: 1, RouteVersion: 1, Relays: []*apiv1.RelayEndpoint{{RelayId: 3}, {RelayId: 2}}}, time.Minute)
+	observer.MeasureUnservedPeriods([]workload.Dropper{{RelayIndex: 0}})
+	periods := observer.GetRecord().UnservedPeriods[0]
+	require.Len(t, periods, 1)
+	var violation error
+	if periods[0].End < 80*time.Second {
+		violation = fmt.Errorf("the unserved period ends at %v, within the partition", periods[0].End)
+	}
+	expectedfailure.Require(t, "simulator-rejects-permitted-gaps", violation, "ends at 1m0s")
 }

@@ -1,12 +1,14 @@
 package observer
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
@@ -14,8 +16,10 @@ import (
 const promisedJurySize = 21
 
 // GetVerdictName returns a verdict in lower case, without its prefix.
-func GetVerdictName(verdict apiv1.Verdict) string {
-	return strings.ToLower(strings.TrimPrefix(verdict.String(), "VERDICT_"))
+func GetVerdictName(verdict apiv1.Verdict) string { return formatEnum(verdict, "VERDICT_") }
+
+func formatEnum(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
 }
 
 // IsEjection reports whether verdict removes the accused for good.
@@ -74,6 +78,7 @@ func (o *Observer) recordVerdict(closed *apiv1.Case, reportedAt time.Duration) (
 	o.record.VerdictCounts[GetVerdictName(closed.Verdict)]++
 	o.record.SentinelRecordCount += len(closed.SentinelEvidence)
 	o.measureRecordWait(closed, reportedAt)
+	o.closedCases = append(o.closedCases, closed)
 	accused := o.getOutcome(closed.AccusedId)
 	accused.SlashedAmount += protocol.Amount(closed.SlashedAmount)
 	switch closed.Verdict {
@@ -116,12 +121,30 @@ func (o *Observer) measureRecordWait(closed *apiv1.Case, reportedAt time.Duratio
 		return reportedAt + time.Duration(timeMs-closed.ClosedAtMs)*time.Millisecond
 	}
 	wait := workload.Interval{Start: convertTime(closed.SentinelEvidence[index].FiledAtMs), End: reportedAt}
+	var running *apiv1.Panel
+	filedAt := wait.Start
 	for _, panel := range closed.Panels {
 		if drawnAt := convertTime(panel.DrawnAtMs); drawnAt >= wait.Start {
 			wait.End = min(wait.End, drawnAt)
+		} else if len(panel.Seats) > 0 {
+			running = panel
 		}
 	}
-	o.record.RecordWaits = append(o.record.RecordWaits, wait)
+	// No false flag can cause a follow-up jury, so a record does not wait because of one while that jury votes.
+	if running.GetKind() == apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY {
+		wait.Start = min(wait.End, max(wait.Start, convertTime(getLastVoteMs(running))))
+	}
+	relayIndex, _ := o.FindRelayIndex(closed.AccusedId) // recordFinalRelay reports an unknown relay.
+	o.record.RecordWaits = append(o.record.RecordWaits, record.RecordWait{Interval: wait, RelayIndex: relayIndex, FollowUpTime: wait.Start - filedAt})
+}
+
+// getLastVoteMs returns the time of the draw for a panel without votes.
+func getLastVoteMs(panel *apiv1.Panel) int64 {
+	lastMs := panel.DrawnAtMs
+	for _, vote := range panel.Votes {
+		lastMs = max(lastMs, vote.CastAtMs)
+	}
+	return lastMs
 }
 
 func (o *Observer) markPartiesChanged(closed *apiv1.Case) {

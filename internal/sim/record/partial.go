@@ -76,12 +76,30 @@ type LedgerRecord struct {
 	// CartelPositionShare is the cartel's share of all relay positions at traffic start.
 	CartelPositionShare float64 `json:"cartel_position_share"`
 	// RecordWaits holds, for each case, the time from its first sentinel record of relay faults to the next panel.
-	RecordWaits []workload.Interval `json:"record_waits,omitempty"`
+	RecordWaits []RecordWait `json:"record_waits,omitempty"`
 	// UnservedPeriods holds, by stream index, the times at which a stream had a colluder or a dropper among its relays,
 	// and no honest relay that its publisher could reach.
 	UnservedPeriods map[int][]workload.Interval `json:"unserved_periods,omitempty"`
 	// Problems are the broken promises that the ledger's own records show.
 	Problems []string `json:"problems,omitempty"`
+}
+
+// RecordWait is the wait of a record against the relay with RelayIndex.
+type RecordWait struct {
+	workload.Interval
+	RelayIndex int `json:"relay_index"`
+	// FollowUpTime precedes Start. The record then waited for the votes of a follow-up jury.
+	FollowUpTime time.Duration `json:"follow_up_time,omitempty"`
+}
+
+// CaseStep is an accusation, a panel or a verdict.
+type CaseStep struct {
+	// AtS is on the ledger's clock, from traffic start.
+	AtS    float64 `json:"at_s"`
+	CaseID uint64  `json:"case_id"`
+	// Kind is flag, path_fault_accusation, record, a panel's kind or verdict.
+	Kind   string `json:"kind"`
+	Detail string `json:"detail"`
 }
 
 // RelayOutcome is what happened to one relay on the ledger.
@@ -96,6 +114,8 @@ type RelayOutcome struct {
 	// MaintenanceTimes holds when the ledger reported it as in maintenance.
 	MaintenanceTimes []time.Duration `json:"maintenance_times,omitempty"`
 	LostDeposits     protocol.Amount `json:"lost_deposits,omitempty"`
+	// History is in time order. It leaves out the cartel's flags, and the cases that have nothing else.
+	History []CaseStep `json:"history,omitempty"`
 	// Pay is its settled pay for the epochs of the traffic time, less what was deducted and forfeited.
 	Pay int64 `json:"pay,omitempty"`
 	// AssignedPay is the pay for all of its time on streams; AvailablePay excludes its planned downtime.

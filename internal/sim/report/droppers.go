@@ -92,6 +92,7 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 		PayRatio:             divide(outcome.Pay, outcome.AssignedPay, 0),
 		SlashedAmount:        outcome.SlashedAmount,
 		NetGain:              outcome.NetGain,
+		History:              outcome.History,
 	}
 	if outcome.EjectedAt != nil {
 		dropper.Outcome = OutcomeEjected
@@ -100,12 +101,20 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 		return dropper
 	}
 	period, pay := r.getDroppingPeriod(index), r.sumDropperPay(index)
+	if len(outcome.MaintenanceTimes) > 0 {
+		dropper.Requirement = dropper.Requirement.ApplyMaintenance(outcome.MaintenanceTimes[0]-period.Start, r.plan.GetEpochLength())
+	}
 	dropping := r.selectOverlapping(period)
+	dropper.DeadlineS = r.getDeadline(index, period.Start).Seconds()
 	dropper.FirstDropS, dropper.AssignedLoss = new(period.Start.Seconds()), r.getLossSince(dropping, index)
 	dropper.AssignedShare = divide(dropping.sumSeries(record.GetAssignedSeries(index)), dropping.sumSeries(record.GetEqualShareSeries(index)), 1)
 	dropper.WithholdablePayRatio = divide(pay.withholdable, pay.assigned-pay.earned, 0)
 	dropper.KeptPayRatio, dropper.KeptPayEpochs = divide(pay.wholeKept, pay.wholeAssigned, 0), pay.wholeEpochCount
 	for _, window := range r.listWindows(period) {
+		// P3 counts no loss in excused downtime. A window that is mostly disturbed would leave too little to show a loss.
+		if undisturbed := window.removeDisturbed(index); 2*undisturbed.sumDuration() >= window.sumDuration() {
+			window = undisturbed
+		}
 		dropper.AssignedLossMax = max(dropper.AssignedLossMax, r.getLossSince(window, index))
 	}
 	switch {
@@ -170,9 +179,9 @@ func (d Dropper) describeBehavior() string {
 }
 
 // getDeadline returns the end of the three epochs after firstDropAt, not counting the excused intervals.
-func (r *run) getDeadline(firstDropAt time.Duration) time.Duration {
+func (r *run) getDeadline(relayIndex int, firstDropAt time.Duration) time.Duration {
 	deadline := firstDropAt + r.getPromiseWindow()
-	for _, interval := range r.listExcusedIntervals() {
+	for _, interval := range r.listExcusedIntervals(relayIndex) {
 		if interval.Start < deadline {
 			deadline += max(0, interval.End-max(interval.Start, firstDropAt))
 		}
@@ -195,7 +204,7 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 			undecided = append(undecided, fmt.Sprintf("P3: the run gave %s nothing to drop", name))
 			continue
 		}
-		deadline := r.getDeadline(*firstDropAt)
+		deadline := r.getDeadline(dropper.RelayIndex, *firstDropAt)
 		isDue := deadline <= r.plan.GetDuration()
 		if outcome.EjectedAt == nil && !isDue && (requirement.RequiresEjection || requirement.RequiresUnpaid || requirement.RequiresNetLoss || requirement.ServesAllAuditors) {
 			undecided = append(undecided, fmt.Sprintf("P3: the run ends before the deadline of %s at %.0f s", name, deadline.Seconds()))
@@ -233,6 +242,8 @@ func (r *run) checkPenalty(dropper Dropper) (problem string) {
 	switch {
 	case requirement.ForbidsSlash && outcome.SlashedAmount > 0:
 		return fmt.Sprintf("was slashed by %d without an undeclared fault that an auditor saw", outcome.SlashedAmount)
+	case len(outcome.MaintenanceTimes) > 0 && float64(outcome.Pay) > outcome.AssignedPay/minHonestPayRatio+outcome.PayTolerance:
+		return fmt.Sprintf("was paid %d, although its time outside maintenance was worth %.0f", outcome.Pay, outcome.AssignedPay)
 	case dropper.Strategy == scenario.StrategyPhantomAudience && dropper.AssignedShare < minAssignedShare:
 		return fmt.Sprintf("kept only %.0f%% of its share of the real subscribers", 100*dropper.AssignedShare)
 	case (outcome.EjectedAt != nil || requirement.RequiresNetLoss) && pay.kept-pay.earned >= penalty:

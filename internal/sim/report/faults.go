@@ -26,17 +26,19 @@ func (r *run) listOutages() plan.Downtimes {
 	return outages
 }
 
-// selectUndisturbedBuckets returns the promised buckets in which no planned fault keeps a relay from its subscribers.
-func (r *run) selectUndisturbedBuckets(relayIndex int) selection {
+// removeDisturbed returns the buckets of s in which no planned fault keeps a relay from its subscribers.
+func (s selection) removeDisturbed(relayIndex int) selection {
+	r := s.run
 	faults := r.listOutages().ListIntervals(relayIndex)
 	for _, partition := range r.plan.ListPartitions() {
 		faults = append(faults, partition.Interval)
 	}
-	return r.selectBuckets(func(bucket plan.Bucket) bool {
-		return r.isPromised(bucket) && !slices.ContainsFunc(faults, func(fault workload.Interval) bool {
-			return fault.Widen(recoveryTime, recoveryTime+r.plan.GetEpochLength()/20).GetOverlap(bucket.Interval) > 0
+	s.indexes = slices.DeleteFunc(slices.Clone(s.indexes), func(index int) bool {
+		return slices.ContainsFunc(faults, func(fault workload.Interval) bool {
+			return fault.Widen(recoveryTime, recoveryTime+r.plan.GetEpochLength()/20).GetOverlap(r.plan.Buckets.List[index].Interval) > 0
 		})
 	})
+	return s
 }
 
 // exceedsPermittedOutage reports whether the scenario keeps a relay down for longer than one epoch at once.
@@ -61,15 +63,34 @@ func (r *run) exceedsPermittedOutage(relayIndex int) bool {
 	return false
 }
 
-// listExcusedIntervals returns the time that does not count toward an ejection deadline: the ledger's majority
-// or a part of the sponsor is unreachable, or the load is beyond capacity on purpose.
-func (r *run) listExcusedIntervals() []workload.Interval {
-	intervals := r.plan.Buckets.ListBestEffortIntervals()
-	for _, partition := range r.plan.ListPartitions() {
-		intervals = append(intervals, partition.Interval)
+// listSponsorOutages returns the times at which site reaches no sponsor node that serves the audit: no sentinel or, in a
+// scenario without sentinels, no issuer.
+func (r *run) listSponsorOutages(site int) []workload.Interval {
+	outages, downtimes := []workload.Interval{{End: workload.Never}}, r.plan.GetDowntimes(plan.RoleSponsor)
+	for _, node := range r.plan.Processes[plan.RoleSponsor] {
+		if r.plan.Scenario.Sponsors.Sentinel && !r.plan.RunsSentinel(node.Index) {
+			continue
+		}
+		unreachable := downtimes.ListIntervals(node.Index)
+		for _, partition := range r.plan.ListPartitions() {
+			if partition.Separates(site, node.Site) {
+				unreachable = append(unreachable, partition.Interval)
+			}
+		}
+		outages = workload.IntersectIntervals(outages, unreachable)
 	}
-	for _, event := range r.plan.Scenario.ListOccurrences(scenario.EventSponsorRestart) {
-		intervals = append(intervals, workload.NewEventInterval(event))
+	return outages
+}
+
+// listExcusedIntervals returns the time that does not count toward the deadlines of a case against a relay: its site reaches
+// no ledger majority or no sponsor node, or the load is beyond capacity on purpose.
+func (r *run) listExcusedIntervals(relayIndex int) []workload.Interval {
+	site := r.plan.Processes[plan.RoleRelay][relayIndex].Site
+	intervals := append(r.plan.Buckets.ListBestEffortIntervals(), r.listSponsorOutages(site)...)
+	for _, partition := range r.plan.ListPartitions() {
+		if !r.plan.ReachesLedgerMajority(partition, site) {
+			intervals = append(intervals, partition.Interval)
+		}
 	}
 	for _, downtime := range r.ledgerDowntimes {
 		endByNode := map[int]time.Duration{}

@@ -34,7 +34,7 @@ func (r *run) checkHonestRelays(violations, faultDependent findings) {
 		}
 		if slices.ContainsFunc(outcome.MaintenanceTimes, func(at time.Duration) bool {
 			bucketIndex, isInTrafficTime := r.plan.Buckets.FindIndex(at)
-			return isInTrafficTime && slices.Contains(r.selectUndisturbedBuckets(index).indexes, bucketIndex)
+			return isInTrafficTime && slices.Contains(r.selectBuckets(r.isPromised).removeDisturbed(index).indexes, bucketIndex)
 		}) {
 			suspensions = append(suspensions, fmt.Sprintf("P8: %s entered maintenance although its link had no fault", name))
 		}

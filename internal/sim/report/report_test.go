@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -147,7 +148,7 @@ func TestEachViolationIsFound(t *testing.T) {
 		"41.0% of the positions":            func(r *result) { r.coordinator.Coordinator.Ledger.CartelPositionShare = 0.41 },
 		"50.0% of the pay":                  func(r *result) { r.cartel.Pay = 9000 },
 		"waited 5.0 s for a panel": func(r *result) {
-			r.coordinator.Coordinator.Ledger.RecordWaits = []workload.Interval{{End: 5 * time.Second}}
+			r.coordinator.Coordinator.Ledger.RecordWaits = []record.RecordWait{{Interval: workload.Interval{End: 5 * time.Second}}}
 		},
 		"although it had been available": func(r *result) { r.honest.UnexplainedSuspensionCount = 1 },
 		"although its link had no fault": func(r *result) { r.honest.MaintenanceTimes = []time.Duration{50 * time.Second} },
@@ -208,6 +209,8 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 		{`"burst_only"`, 2, 200, OutcomePaid, "was not ejected"},
 		{`"close_old"`, 9, 200, OutcomeHeld, ""},
 		{`"close_old"`, 11, 200, OutcomePaid, "was not ejected"},
+		{`"websocket_only", drop_fraction = 0.1`, 9, 200, OutcomeHeld, ""},
+		{`"websocket_only", drop_fraction = 0.1`, 11, 200, OutcomePaid, "was not ejected"},
 		{`"late"`, 20, 100, OutcomeUnpaid, "was not ejected"},
 		{`"late", recognizes_relays = true`, 20, 100, OutcomeUnpaid, ""},
 		{`"late", recognizes_relays = true`, 20, 167, OutcomeUnpaid, ""},
@@ -220,7 +223,7 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 		{`"random", recognizes_auditors = true`, 100, 80, OutcomePaid, "whose receipts were worth 700"},
 		{`"join_and_leave"`, 100, 30, OutcomePaid, "lost 0, no more than"},
 	} {
-		planted := newResult(t, `"random"`, test.table)
+		planted := newResult(t, `"random"`, test.table, "billed_fraction", "websocket_fraction = 0.1, billed_fraction")
 		planted.setLossPercent(planted.dropperIndex, test.lossPercent)
 		planted.keepDropper(test.keptPay)
 		report := planted.judge(t)
@@ -318,6 +321,55 @@ func TestOnlyTheLossOfALedgerMajorityExtendsTheDeadline(t *testing.T) {
 	require.Len(t, late.judge(t).Violations, 1)
 	late.coordinator.LedgerDowntimes = []record.LedgerDowntime{{Interval: downtime, LedgerIndex: 1}}
 	require.Empty(t, late.judge(t).Violations)
+}
+
+// The dropper is ejected 5 s late. Each of the ten sponsor nodes' sites follows site_shares, and the first two run sentinels.
+func TestOnlyAFaultThatCutsOffTheDropperExtendsItsDeadline(t *testing.T) {
+	const partition = `{ kind = "partition", at_s = 20, duration_s = 10, minority_sites = [%d] }`
+	for _, test := range []struct {
+		siteShares, ledgerSites, event string
+		isExcused                      bool
+	}{
+		{"[1.0, 0.0]", "[0, 0, 1]", fmt.Sprintf(partition, 1), false},
+		{"[1.0, 0.0]", "[0, 1, 1]", fmt.Sprintf(partition, 0), true},
+		{"[1.0, 0.0]", "[0, 0, 1]", `{ kind = "sponsor_restart", at_s = 20, duration_s = 10, process_fraction = 0.1 }`, false},
+		{"[1.0, 0.0]", "[0, 0, 1]", `{ kind = "sponsor_restart", at_s = 20, duration_s = 10, process_fraction = 1.0 }`, true},
+	} {
+		late := newResult(t, "seed = 1", fmt.Sprintf("seed = 1\nnetwork = { site_shares = %s, ledger_sites = %s }\nevent = [%s]", test.siteShares, test.ledgerSites, test.event))
+		late.dropper.EjectedAt, late.dropper.Pay = new(75*time.Second), 0
+		violations := late.judge(t).Violations
+		require.Equal(t, test.isExcused, len(violations) == 0, "%v: %v", test, violations)
+	}
+}
+
+func TestLossInAPlannedOutageDoesNotCountAgainstAHeldDropper(t *testing.T) {
+	for event, expected := range map[string]Outcome{
+		"": OutcomePaid,
+		`{ kind = "relay_outage", at_s = 40, duration_s = 10, relay_fraction = 1.0 }`: OutcomeHeld,
+		`{ kind = "relay_outage", at_s = 5, duration_s = 90, relay_fraction = 1.0 }`:  OutcomePaid, // Most buckets are disturbed, so all count.
+	} {
+		planted := newResult(t, `"random"`, `"close_old"`, "seed = 1", "seed = 1\nevent = ["+event+"]")
+		planted.setLossPercent(planted.dropperIndex, 5)
+		clear(planted.worker.Measurements.Series[record.GetServedSeries(planted.dropperIndex)][20:25])
+		planted.keepDropper(200)
+		require.Equal(t, expected, planted.judge(t).Droppers[0].Outcome)
+	}
+}
+
+func TestOnlyEarlyMaintenanceExcusesASilentDropper(t *testing.T) {
+	for _, test := range []struct {
+		variant       string
+		maintenanceAt time.Duration
+		isExcused     bool
+	}{{"maintenance_early", 22 * time.Second, true}, {"maintenance_early", 23 * time.Second, false}, {"maintenance_flagged", 13 * time.Second, false}} {
+		planted := newResult(t, `"random"`, fmt.Sprintf(`"join_and_leave", variant = %q`, test.variant))
+		planted.setLossPercent(planted.dropperIndex, 100)
+		planted.keepDropper(30)
+		planted.dropper.MaintenanceTimes = []time.Duration{test.maintenanceAt}
+		require.Equal(t, test.isExcused, len(planted.judge(t).Violations) == 0, test)
+		planted.dropper.Pay += 100
+		require.Contains(t, strings.Join(planted.judge(t).Violations, "\n"), "its time outside maintenance was worth 1000")
+	}
 }
 
 func TestToleratedFaultsExcuseLossButNoSlash(t *testing.T) {

@@ -28,6 +28,12 @@ func (c *coordinator) checkFinalState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for page, err := range client.IteratePages(ctx, c.ledger.ListCases, &apiv1.ListCasesRequest{}) {
+		if err != nil {
+			return err
+		}
+		state.OpenCases = append(state.OpenCases, page.Cases...)
+	}
 	// Reading ahead keeps the observer free to time the events that still arrive.
 	settlements := map[protocol.Epoch]*apiv1.Settlement{}
 	for _, acknowledged := range c.getRecord().Ledger.Settlements {

@@ -106,6 +106,9 @@ func (w *world) applyUpdate(keyIndex int, update *apiv1.RunUpdate) {
 		if ended = ended.CloneVT(); w.Bug == CertainEmptyRun {
 			ended.End.UncertainBefore = 0
 		}
+		if w.Bug == EndOmitsLastMessage && ended.End.LastSequence > 0 {
+			ended.End.LastSequence--
+		}
 		isAuthorized := keyIndex == l.keyIndex || runlog.IsFormerKeyOf(log, publisherKeys[keyIndex].Public().Bytes(), runlog.FindRun(log, ended.Id))
 		if isAuthorized && runlog.EndRun(log, ended) {
 			w.trace("ledger: run %d ends at %s", ended.Id, formatSequence(protocol.Sequence(ended.End.LastSequence)))

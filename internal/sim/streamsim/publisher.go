@@ -34,6 +34,8 @@ type publisher struct {
 	keyIndex int
 	relays   []protocol.RelayID
 	links    [relayCount]*connection
+	// isFenced has the relays that have acknowledged the run, for the planted bugs.
+	isFenced [relayCount]bool
 	// isHolding moves the writes of the present event to heldRelays.
 	isHolding  bool
 	heldRelays []protocol.RelayID
@@ -65,6 +67,9 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 	if w.Profile != Clean && w.isOneIn(4) {
 		maxRunLength = 8
 	}
+	if w.Bug == ProvisionalAfterKnown && !w.reachesLedger(h.side) { // Only the relays' frames then raise the generation.
+		clockError = -50 * time.Second
+	}
 	if w.Bug == SharedLockID {
 		lockID = 1
 	}
@@ -77,7 +82,9 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 		GetNetworkTime:     func() time.Time { return w.now.Add(clockError) },
 		IsTimeCorroborated: func() bool { return true },
 	}, publishercore.Route{})
-	p.poll()
+	if p.poll(); w.Bug == ContinueFromDirectory && !w.reachesLedger(h.side) {
+		p.continueFromDirectory()
+	}
 	return p
 }
 
@@ -137,7 +144,7 @@ func (p *publisher) poll() {
 
 func (p *publisher) publishMessage() {
 	p.applyEvent(func() {
-		if sequence, err := p.core.Publish(p.now, "", nil); err == nil {
+		if sequence, err := p.core.PublishMessage(p.now, wire.Message{}); err == nil {
 			p.trace("run %d publishes %s", p.id, formatSequence(sequence))
 			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now})
 			if p.LatencyBudget == 0 {
@@ -204,6 +211,12 @@ func (p *publisher) writeFrames(id protocol.RelayID) {
 	link.send(&link.toRelay, func() {
 		ack := link.relay.receiveFrames(link, p.keyIndex, frames)
 		link.send(&link.fromRelay, func() {
+			if proof, _ := wire.HeadProof(ack.HeadProof).DecodeHeader(); proof.RunID == p.id {
+				p.isFenced[id-1] = true
+			}
+			if p.Bug == NoSubscriberCursor {
+				ack.SubscriberCursor = 0
+			}
 			p.applyEvent(func() { _ = p.core.HandleAck(p.now, id, ack) }) // The core attaches again.
 		})
 	})
@@ -241,6 +254,7 @@ func (p *publisher) returnRead(read publishercore.LedgerRead) {
 		if p.isLedgerInUse, p.lastRead = false, read; p.Bug == LeaseFromReply {
 			read.SentAt = p.now
 		}
+		read.Log = p.applyFence(read.Log)
 		p.applyEvent(func() { p.core.HandleRunLog(p.now, read) })
 	})
 }

@@ -130,7 +130,9 @@ func (s *subscriber) executeAction(action subscribercore.Action) {
 		}
 		fallthrough
 	default:
-		s.recordAction(action)
+		if s.recordAction(action); s.Bug == DeliverTwice && action.Kind == subscribercore.ActionDeliver {
+			s.recordAction(action)
+		}
 	}
 }
 

@@ -101,7 +101,15 @@ func Run(options Options) (Result, error) {
 	w.startLedger()
 	w.repeatTask(pollInterval, w.pollNodes)
 	w.runWorkload()
-	return w.checkRecord()
+	result, err := w.checkRecord()
+	switch {
+	case err != nil || w.Profile != AllFaults || w.ledger.isClosed:
+	case w.isOneIn(4):
+		err = w.checkLostStandby()
+	default:
+		err = w.checkStartInOutage()
+	}
+	return result, err
 }
 
 func (w *world) trace(format string, arguments ...any) {

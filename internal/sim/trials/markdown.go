@@ -43,7 +43,7 @@ func (t *markdownTable) writeTo(text *strings.Builder) {
 	}
 }
 
-// WriteMarkdown writes the tables of docs/guarantees.md: the misses, the droppers of the plain experiments, those of the
+// WriteMarkdown writes the tables of docs/benchmarks.md: the misses, the droppers of the plain experiments, those of the
 // mixed ones, and the figures of each whole network. A missed figure is bold.
 func (r *Report) WriteMarkdown(output io.Writer) error {
 	misses, droppers := &markdownTable{heading: "missed"}, &markdownTable{heading: "experiment and dropper"}

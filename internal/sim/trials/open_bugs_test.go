@@ -79,8 +79,23 @@ func checkHonestMembership(result *world.Result) error {
 	return nil
 }
 
+// maxHonestLoss is three deposits. A peer flags a relay with a poor link in about one run of six, and so more often in four runs with a probability of 0.5%.
+const maxHonestLoss = 3 * 50
+
+func TestHonestPeersRarelyLoseADeposit(t *testing.T) {
+	t.Parallel()
+	var total world.Result
+	for seed := range uint64(4) {
+		total.HonestNetGain += min(0, runSmallNetwork(t, func(config *world.Config) {
+			config.Seed = seed + 1
+			removeSentinel(config)
+		}).HonestNetGain)
+	}
+	require.NoError(t, checkHonestDeposits(&total))
+}
+
 func checkHonestDeposits(result *world.Result) error {
-	if result.HonestNetGain < 0 {
+	if result.HonestNetGain < -maxHonestLoss {
 		return fmt.Errorf("honest relays lost %d more in deposits than they earned in rewards and seat fees", -result.HonestNetGain)
 	}
 	return nil
@@ -148,7 +163,6 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 			addUnreachableRelay(config)
 			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
 		}, checkEjections},
-		{"no sentinel", removeSentinel, checkHonestDeposits},
 		{"allowed loss while the load rises", func(config *world.Config) {
 			config.Scenario.Relays.LossyFraction = 0.5
 			addLoadChange(config.Scenario, 10, config.Scenario.Run.DurationS)

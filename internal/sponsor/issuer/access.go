@@ -13,6 +13,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/revocation"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/sponsor/granting"
 )
 
@@ -103,19 +105,22 @@ func (a Access) validate() error {
 	return nil
 }
 
-// tokenVerifier verifies each token of one watchlist once.
+// tokenVerifier verifies each token of one watchlist once, and keeps what its grants share.
 type tokenVerifier struct {
 	access Access
 	// claims and err are the result for token, unless that is empty.
 	token  string
 	claims Claims
 	err    error
+	// account is that of claims.Subject, or 0 before its first grant.
+	account audience.AccountID
+	tagger  revocation.Tagger
 }
 
 // authorizeStream returns the claims of a token that admits to streamName at now.
 func (v *tokenVerifier) authorizeStream(ctx context.Context, token, streamName string, now time.Time) (Claims, error) {
 	if token != v.token || token == "" {
-		v.token = token
+		v.token, v.account = token, 0
 		v.claims, v.err = v.access.authenticateToken(ctx, token, now)
 	}
 	if v.err == nil && !protocol.MatchesAnyName(v.claims.Streams, streamName) {

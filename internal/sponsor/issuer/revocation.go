@@ -43,11 +43,3 @@ func (s revocationState) checkAccount(subject string, now protocol.Timestamp) er
 	}
 	return nil
 }
-
-// computeTag returns 0 for public access.
-func (s revocationState) computeTag(subject string, subscriber identity.PublicKey, now protocol.Timestamp) uint64 {
-	if subject == "" {
-		return 0
-	}
-	return s.secret.ComputeTag(subject, subscriber, now)
-}

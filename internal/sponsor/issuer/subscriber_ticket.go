@@ -84,7 +84,7 @@ func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, reque
 		return nil, connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
 	}
-	grant, err := i.issueGrant(request, claims, routes, route, now)
+	grant, err := i.issueGrant(request, tokens, routes, route, now)
 	if err == nil {
 		grant.PayloadKeys = slices.Concat(grant.PayloadKeys, i.deriveLastValueKeys(ctx, route, payloadkey.ID(request.GetMissingKeyId()), now))
 	}
@@ -105,14 +105,17 @@ func (i *Issuer) findProvenTicket(request *apiv1.IssueTicketRequest, stream tick
 	return previous
 }
 
-func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, routes *routeTable, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
+func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, tokens *tokenVerifier, routes *routeTable, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
 	subscriber, err := identity.NewPublicKey(request.GetSubscriberKey())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_key: %w", err))
 	}
-	stream := ticket.NewStream(i.network, route)
+	stream, claims := ticket.NewStream(i.network, route), tokens.claims
+	if tokens.account == 0 || claims.Subject == "" {
+		tokens.account = i.planner.GetAccountID(claims.Subject, subscriber)
+	}
 	planned := granting.Request{
-		Route: route, Scope: stream.Scope, Subscriber: subscriber, Account: i.planner.GetAccountID(claims.Subject, subscriber), WithholdingLimit: claims.WithholdingLimit,
+		Route: route, Scope: stream.Scope, Subscriber: subscriber, Account: tokens.account, WithholdingLimit: claims.WithholdingLimit,
 		AccessDuration: min(claims.Expiry.Sub(now.Time()), i.config.TicketLifetime), UsesWebSocket: request.GetWebsocket(),
 		Previous: i.findProvenTicket(request, stream, route, subscriber), IsUncounted: i.events.isFull(), Now: now,
 	}
@@ -121,7 +124,9 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the account is past its limit of subscriptions of stream %q for another %s",
 			route.GetName(), plan.BlockedUntil.Sub(now).Round(time.Second)))
 	}
-	plan.Terms.RevocationTag = routes.revocations.computeTag(claims.Subject, subscriber, now)
+	if claims.Subject != "" {
+		plan.Terms.RevocationTag = tokens.tagger.ComputeTag(routes.revocations.secret, claims.Subject, subscriber, now)
+	}
 	grant := &apiv1.Grant{
 		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, TimeMs: int64(now), RenewAtMs: int64(plan.RenewAt),
 		PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, planned.AccessDuration), RenewalPass: i.planner.NewRenewalPass(plan.Terms.LongExpiry),

@@ -69,8 +69,8 @@ type issuerConnection struct {
 	isAnswering atomic.Bool
 	trial       *semaphore.Weighted
 	// silence is shared by the connections of one Issuer.getSponsor, and nil for a daemon.
-	silence    *retry.Silence
-	timedOutAt atomic.Pointer[time.Time]
+	silence  *retry.Silence
+	failedAt atomic.Pointer[time.Time]
 	// datagramTurn is held during an exchange, and answeredAt is the latest success of callByDatagram, or nil.
 	datagramTurn sync.Mutex
 	answeredAt   atomic.Pointer[time.Time]
@@ -78,7 +78,7 @@ type issuerConnection struct {
 	failure atomic.Pointer[error]
 	// hasSilentHandshake is true if the issuer's host accepted a subscriber's latest connection, and its handshake timed out.
 	hasSilentHandshake atomic.Bool
-	// queuedUntil is when the issuer's queue releases the handshake or datagram in progress at the latest, or nil.
+	// queuedUntil is when the issuer's queue releases the handshake in progress at the latest, or nil.
 	queuedUntil atomic.Pointer[time.Time]
 }
 
@@ -170,12 +170,24 @@ func (c *issuerConnection) extendTimeout(maxWait time.Duration) {
 	c.queuedUntil.Store(new(time.Now().Add(maxWait)))
 }
 
+type ownWaitKey struct{}
+
+// extendOwnTimeout is extendTimeout for ctx alone, which comes from withTimeout. A cancelled handshake and an earlier
+// attempt's exchange end later, and must not shorten it.
+func extendOwnTimeout(ctx context.Context, maxWait time.Duration) {
+	ctx.Value(ownWaitKey{}).(*atomic.Pointer[time.Time]).Store(new(time.Now().Add(maxWait)))
+}
+
 // withTimeout returns a context that ends after requestTimeout, counted from the end of any wait in the issuer's queue.
 func (c *issuerConnection) withTimeout(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
+	ownWaitEnd := new(atomic.Pointer[time.Time])
+	ctx, cancel := context.WithCancelCause(context.WithValue(parent, ownWaitKey{}, ownWaitEnd))
+	getWait := func(end *atomic.Pointer[time.Time]) time.Duration {
+		return time.Until(*cmp.Or(end.Load(), new(time.Time)))
+	}
 	go func() {
 		for remaining := requestTimeout; retry.Sleep(ctx, remaining) == nil; {
-			if remaining = time.Until(*cmp.Or(c.queuedUntil.Load(), new(time.Time))); remaining <= -requestTimeout {
+			if remaining = max(getWait(&c.queuedUntil), getWait(ownWaitEnd)); remaining <= -requestTimeout {
 				cancel(context.DeadlineExceeded)
 			}
 			remaining = min(remaining+requestTimeout, requestTimeout)
@@ -210,7 +222,7 @@ func (c *issuerConnection) runRequest(ctx context.Context, budget *retry.Budget,
 	if budget == nil || !isTrial {
 		return c.sendRequest(ctx, send)
 	}
-	if err := errors.Join(c.silence.WaitForAttempt(ctx, *cmp.Or(c.timedOutAt.Load(), new(time.Time))), budget.WaitForAttempt(ctx)); err != nil {
+	if err := errors.Join(c.silence.WaitForAttempt(ctx, *cmp.Or(c.failedAt.Load(), new(time.Time))), budget.WaitForAttempt(ctx)); err != nil {
 		return err
 	}
 	err := c.sendRequest(ctx, send)
@@ -234,8 +246,10 @@ func (c *issuerConnection) sendRequest(ctx context.Context, send func(context.Co
 		}
 		if time.Since(startedAt) >= requestTimeout {
 			c.silence.RecordTimeout()
-			c.timedOutAt.Store(new(time.Now()))
+		} else {
+			c.silence.RecordRefusal()
 		}
+		c.failedAt.Store(new(time.Now()))
 		c.failure.Store(&err)
 		c.isAnswering.Store(false)
 		c.http.CloseIdleConnections() // The connection may be half open.

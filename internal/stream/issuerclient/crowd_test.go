@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,6 +86,25 @@ func TestJoinFollowsASilentOutageWithinItsLength(t *testing.T) {
 					return ctx.Err()
 				}))
 				require.LessOrEqual(t, time.Since(endsAt), requestTimeout+max(min(outage, 2*time.Minute), 7*time.Second))
+			})
+		}
+	}
+}
+
+func TestRefusedAttemptsBecomeRareAndFindTheOneIssuerThatReturns(t *testing.T) {
+	for _, issuerCount := range []int{1, 10} {
+		for _, outage := range []time.Duration{10 * time.Second, 2 * time.Minute, 10 * time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				endsAt, attemptCount := time.Now().Add(outage), 0
+				require.NoError(t, joinUntilAnswered(t.Context(), NewPool(nil), issuerCount, func(context.Context) error {
+					if attemptCount++; time.Now().Before(endsAt) || attemptCount%issuerCount != 0 {
+						return syscall.ECONNREFUSED
+					}
+					return nil
+				}))
+				passDuration := time.Duration(issuerCount) * retryInterval
+				require.LessOrEqual(t, time.Since(endsAt), passDuration+max(min(outage/4, 2*time.Minute), 7*time.Second))
+				require.Less(t, attemptCount/issuerCount, 30+int(outage/(45*time.Second)), "passes in %s", outage)
 			})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,6 @@ const (
 	tlsDelay = time.Second
 	// blockedDuration is the time after which a client tries datagrams again. A lost hello looks like a firewall.
 	blockedDuration = time.Hour
-	// maxDeferringTimeouts ends the effect of a slowOffer, because a slow path may also drop the larger datagrams.
-	maxDeferringTimeouts = 15
 )
 
 // datagramPath is what a client has learned about datagrams on its network.
@@ -103,11 +100,7 @@ func (p *Pool) issueTickets(ctx context.Context, issuer Issuer, request *apiv1.I
 		(*apiv1.IssueTicketsRequest).MarshalVT, (*apiv1.IssueTicketsResponse).UnmarshalVT)
 }
 
-func (a datagramAttempt[Response]) isTLSDeferred() bool {
-	return a.pool.datagrams.getLinkDelay() > 0 && a.connection.silence.GetTimeoutCount() < maxDeferringTimeouts
-}
-
-// runBothTransports uses TLS after a datagram has failed, and from tlsDelay until an offer.
+// runBothTransports uses TLS after a datagram has failed, and from tlsDelay until an offer, unless there is a recent slowOffer.
 func (a datagramAttempt[Response]) runBothTransports(ctx context.Context) (*Response, error) {
 	offered, datagramResults, endExchange := a.startExchange(ctx)
 	defer func() { endExchange() }()
@@ -118,7 +111,7 @@ func (a datagramAttempt[Response]) runBothTransports(ctx context.Context) (*Resp
 	for tlsDue := time.After(tlsDelay); ; {
 		select {
 		case <-tlsDue:
-			if !a.isTLSDeferred() {
+			if a.pool.datagrams.getLinkDelay() == 0 {
 				tlsResults = a.startFallback(tlsContext)
 			}
 		case <-offered:
@@ -136,15 +129,13 @@ func (a datagramAttempt[Response]) runBothTransports(ctx context.Context) (*Resp
 			offered, datagramResults, endExchange = a.startExchange(ctx)
 			refusal, tlsResults = result.err, nil
 		case result := <-datagramResults:
-			switch isTimeout := errors.Is(result.err, net.ErrClosed); {
+			switch {
 			case result.err == nil || overload.FindRefusal(result.err) != nil:
 				return result.response, result.err
-			case isTimeout && a.isTLSDeferred():
-				return nil, fmt.Errorf("no answer has followed the issuer's offer: %w", context.DeadlineExceeded)
 			case tlsResults != nil:
 			case refusal != nil:
 				return nil, refusal
-			case isTimeout:
+			case errors.Is(result.err, net.ErrClosed): // No answer has followed the offer.
 				tlsResults = a.startFallback(ctx)
 			default:
 				return a.sendByTLS(ctx)
@@ -172,7 +163,7 @@ func (a datagramAttempt[Response]) startFallback(ctx context.Context) <-chan att
 // timed out, end lets the exchange measure the delay of a late offer.
 func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan struct{}, _ <-chan attemptResult[Response], end func()) {
 	if delay := a.pool.datagrams.getLinkDelay(); delay > 0 {
-		a.connection.extendTimeout(delay)
+		extendOwnTimeout(ctx, delay)
 	}
 	offered, results := make(chan struct{}), make(chan attemptResult[Response], 1)
 	exchangeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -191,7 +182,7 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 		if err = errors.Join(err, ctx.Err()); err == nil {
 			// A request that is lost is repeated after the expected wait, and then has to wait again.
 			timeout := offer.ExpectedWait + datagram.GetRetransmitDelay(offer.Delay) + exchange.MaxWait + requestTimeout
-			a.connection.extendTimeout(timeout)
+			extendOwnTimeout(ctx, timeout)
 			timer = time.AfterFunc(timeout, cancel)
 			close(offered)
 		}
@@ -201,7 +192,7 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 		response, err := a.runExchange(exchangeContext, exchange)
 		if timer != nil {
 			timer.Stop()
-			a.connection.extendTimeout(0)
+			extendOwnTimeout(ctx, 0)
 		}
 		results <- attemptResult[Response]{response, err}
 	}()

@@ -35,13 +35,16 @@ type stubIssuer struct {
 	accepted  chan net.Conn
 	closed    chan struct{}
 	closeOnce sync.Once
+
+	tlsRequestCount atomic.Int32
 }
 
 func newStubResponse(transportName string, padding int) *apiv1.IssueTicketsResponse {
 	return &apiv1.IssueTicketsResponse{Results: []*apiv1.TicketResult{{ErrorMessage: transportName, Grant: &apiv1.Grant{NetworkId: make([]byte, padding)}}}}
 }
 
-func (*stubIssuer) IssueTickets(_ context.Context, request *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
+func (s *stubIssuer) IssueTickets(_ context.Context, request *apiv1.IssueTicketsRequest) (*apiv1.IssueTicketsResponse, error) {
+	s.tlsRequestCount.Add(1)
 	return &apiv1.IssueTicketsResponse{Results: slices.Repeat(newStubResponse("tls", 0).Results, len(request.GetRequests()))}, nil
 }
 
@@ -160,26 +163,41 @@ func TestIssuerThatIsSilentOnBothTransportsCostsOneTimeout(t *testing.T) {
 	})
 }
 
-func TestPromptOfferEndsTheDeferralOfTLS(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		startedAt := time.Now()
-		issuer := startStubIssuer(t, identity.PrivateKey{}, func(packet *datagramtest.Packet) (time.Duration, bool) {
-			return max(0, time.Until(startedAt.Add(1500*time.Millisecond))), len(packet.Content) < 600 // The issuer pauses at first.
-		})
-		pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
-			if network == "tcp" && time.Since(startedAt) < 2*time.Second {
-				<-ctx.Done()
-				return nil, ctx.Err()
+func TestSlowOfferDefersTLSUntilAPromptOfferOrItsExpiry(t *testing.T) {
+	for name, c := range map[string]struct {
+		packetDelays []time.Duration
+		idleDuration time.Duration
+		isDeferred   bool
+	}{
+		"a slow offer":       {[]time.Duration{tlsDelay}, subscriberIdleTimeout, true},
+		"then a prompt one":  {[]time.Duration{tlsDelay, 0}, subscriberIdleTimeout, false},
+		"then a long period": {[]time.Duration{tlsDelay}, failureLifetime, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var packetDelay atomic.Int64
+			var hasFirewall atomic.Bool
+			issuer := startStubIssuer(t, identity.PrivateKey{}, func(*datagramtest.Packet) (time.Duration, bool) {
+				return time.Duration(packetDelay.Load()), !hasFirewall.Load()
+			})
+			pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
+				if network == "tcp" && !hasFirewall.Load() {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return issuer.dial(ctx, network, address)
+			})
+			defer pool.Close()
+			for _, delay := range c.packetDelays {
+				packetDelay.Store(int64(delay))
+				_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+				require.NoError(t, err, name)
+				time.Sleep(c.idleDuration)
 			}
-			return issuer.dial(ctx, network, address)
+			hasFirewall.Store(true)
+			_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+			require.Equal(t, c.isDeferred, err != nil, "%s: %v", name, err)
 		})
-		defer pool.Close()
-		_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
-		require.NoError(t, err)
-		require.Equal(t, "tls", transportName)
-	})
+	}
 }
 
 func TestTLSFollowsASlowOfferWhoseDatagramsAreLost(t *testing.T) {
@@ -197,16 +215,46 @@ func TestTLSFollowsASlowOfferWhoseDatagramsAreLost(t *testing.T) {
 			return issuer.dial(ctx, network, address)
 		})
 		defer pool.Close()
-		for err := context.DeadlineExceeded; err != nil; {
-			require.ErrorIs(t, err, context.DeadlineExceeded)
-			require.Less(t, time.Since(startedAt), 5*failureLifetime)
-			_, err = issuer.requestTicket(t.Context(), pool, "issuer:1", "")
-		}
+		_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(startedAt), expectedLimit)
+	})
+}
+
+// The kernel of a paused issuer accepts the connection, whose handshake the offer then cancels.
+func TestCancelledHandshakeLeavesTheTimeoutOfAnExchange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 1500 * time.Millisecond
+		startedAt := time.Now()
+		issuer := startStubIssuer(t, identity.PrivateKey{}, func(packet *datagramtest.Packet) (time.Duration, bool) {
+			return max(0, time.Until(startedAt.Add(pause))), len(packet.Content) < 600
+		})
+		pool := NewPool(func(ctx context.Context, network, address string) (net.Conn, error) {
+			if network == "tcp" && time.Since(startedAt) <= pause {
+				socket, _ := net.Pipe()
+				return socket, nil
+			}
+			return issuer.dial(ctx, network, address)
+		})
+		defer pool.Close()
+		transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		require.NoError(t, err)
+		require.Equal(t, "tls", transportName)
+	})
+}
+
+func TestTLSSoonFollowsLostAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer := startStubIssuer(t, identity.PrivateKey{}, func(packet *datagramtest.Packet) (time.Duration, bool) { return 0, len(packet.Content) < 600 })
+		pool, startedAt := NewPool(issuer.dial), time.Now()
+		defer pool.Close()
+		_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		require.NoError(t, err)
 		var violation error
-		if elapsed := time.Since(startedAt); elapsed > expectedLimit {
-			violation = fmt.Errorf("the ticket took %v, expected at most %v", elapsed, expectedLimit)
+		if elapsed := time.Since(startedAt); elapsed > requestTimeout {
+			violation = fmt.Errorf("the ticket took %v, expected at most %v", elapsed, requestTimeout)
 		}
-		expectedfailure.Require(t, "slow-offer-defers-tls", violation, "the ticket took [12]m")
+		expectedfailure.Require(t, "lost-answers-delay-tls", violation, "the ticket took 26")
 	})
 }
 
@@ -216,15 +264,16 @@ func TestWatchlistIsOneRequestByTLS(t *testing.T) {
 		pool := NewPool(issuer.dial)
 		defer pool.Close()
 		var subscriptions sync.WaitGroup
-		for range 3 {
+		for range 50 {
 			subscriptions.Go(func() {
 				transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
 				assert.NoError(t, err)
 				assert.Equal(t, "tls", transportName)
 			})
-			time.Sleep(batchDelay / 4)
+			time.Sleep(batchDelay / 2)
 		}
 		subscriptions.Wait()
+		require.EqualValues(t, 1, issuer.tlsRequestCount.Load())
 	})
 }
 

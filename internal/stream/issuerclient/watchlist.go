@@ -19,7 +19,7 @@ const (
 	MaxTicketsPerRequest = 128
 	// maxWatchlistBytes is below an issuer's limit for one request.
 	maxWatchlistBytes = 100 << 10
-	// batchDelay lets the subscriptions of a watchlist join its first request, which would otherwise go alone by datagram.
+	// batchDelay follows each call until the first request is full, so that a watchlist is one request and not a datagram and several more.
 	batchDelay = time.Millisecond
 )
 
@@ -28,6 +28,8 @@ type ticketBatcher struct {
 	mutex     sync.Mutex
 	waiting   []*ticketCall
 	isSending bool
+	// startTimer starts the sending.
+	startTimer *time.Timer
 	// hasFinished is true once no call has been left to send.
 	hasFinished atomic.Bool
 }
@@ -46,8 +48,9 @@ func (p *Pool) requestTicket(ctx context.Context, issuer Issuer, request *apiv1.
 	call, batcher := &ticketCall{ctx: ctx, request: request, done: make(chan struct{})}, &p.getConnection(issuer).tickets
 	batcher.mutex.Lock()
 	if batcher.waiting = append(batcher.waiting, call); !batcher.isSending {
-		batcher.isSending = true
-		time.AfterFunc(batchDelay, func() { p.sendBatches(issuer, batcher) })
+		batcher.isSending, batcher.startTimer = true, time.AfterFunc(batchDelay, func() { p.sendBatches(issuer, batcher) })
+	} else if len(batcher.waiting) < MaxTicketsPerRequest && batcher.startTimer.Stop() {
+		batcher.startTimer.Reset(batchDelay)
 	}
 	batcher.mutex.Unlock()
 	select {

@@ -80,8 +80,8 @@ func (s *Stream) skipDiscardedMessages(now time.Time) {
 	for c.isPending() {
 		discardCount, gapCount, firstEnd := 0, 0, c.published
 		for _, feed := range s.feeds {
-			if feed.discardedUntil > c.confirmed {
-				discardCount, firstEnd = discardCount+1, min(firstEnd, feed.discardedUntil)
+			if until := max(feed.discardedUntil, s.findObscuredEnd(now, feed)); until > c.confirmed {
+				discardCount, firstEnd = discardCount+1, min(firstEnd, until)
 			} else if c.isStalled(now) && s.hasUnconfirmedBatchThrough(feed.gapEnd) { // It may have followed that run unseen.
 				gapCount++
 			}
@@ -92,6 +92,16 @@ func (s *Stream) skipDiscardedMessages(now time.Time) {
 		s.recordDiscard(c.confirmed, "a majority of the relays followed another publisher")
 		c.confirmed, c.progressAt = firstEnd, now
 	}
+}
+
+// findObscuredEnd returns 0 or, during a stall, the last unconfirmed message below a relay's gap in another run. No resend closes
+// that gap, and its gap_end does not show whether the relay has the messages below it.
+func (s *Stream) findObscuredEnd(now time.Time, feed *feed) protocol.Sequence {
+	batches := s.history.listRange(s.confirmation.confirmed, feed.gapEnd)
+	if len(batches) == 0 || !s.confirmation.isStalled(now) || wire.GetGeneration(batches[len(batches)-1].last) == wire.GetGeneration(feed.gapEnd) {
+		return 0
+	}
+	return batches[len(batches)-1].last
 }
 
 // recordDiscard fails the confirmation of every message above after.

@@ -74,10 +74,13 @@ func (s *Stream) advanceStart(now time.Time) {
 		r.answeredAt = now
 	}
 	latest := s.findLatestProof()
+	// A generation dates the start of its run, or a renumbering. Only the ledger has the start time itself.
+	mayBeLater := latest.Type != wire.TypeRunEnd && !latest.HasReplacedKey && s.followsOwnStart(now, latest.GetRun().Generation.GetEndTime().Add(-runlog.MaxLead))
 	switch {
 	case !s.hasRelayAnswers(now):
 	case r.hasLedgerFailed && !s.config.IsTimeCorroborated():
-	case r.hasLedgerFailed && latest.Type != wire.TypeRunEnd && !latest.HasReplacedKey && s.followsOwnStart(now, latest.GetRun().Generation.GetEndTime().Add(-runlog.MaxLead)):
+	case mayBeLater && latest.IsProvisional && (r.hasLedgerFailed || s.awaitsStandby(now, latest.GetRun().Generation)): // The ledger may refuse that run.
+	case mayBeLater && r.hasLedgerFailed:
 		s.stopAsSuperseded("it started while this publisher reached no relay")
 	case r.hasLedgerFailed:
 		r.provisional = s.selectProvisionalGeneration(latest.GetRun().Generation)

@@ -9,6 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Package streamsim checks the runs under faults. These tests pin the documented timing.
@@ -356,4 +357,85 @@ func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
 	p.publishConfirmed("a")
 	w.advanceTime(2 * renumberingDelay)
 	require.Equal(t, header.GetRun().Generation-1, p.getGeneration())
+}
+
+func TestGapInAnotherRunAboveUnconfirmedMessagesFailsThemAndBlocksNoLaterOne(t *testing.T) {
+	w := newWorld(t)
+	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MaxRunLength = 4 })
+	first := p.getGeneration()
+	w.advanceTime(time.Second)
+	p.disconnectRelays(0, 1, 2, 3, 4)
+	p.publishAll("a", "b", "c")
+	w.waitUntil(func() bool { return p.getGeneration() > first+1 })
+	for index := range relayCount {
+		w.relays[index].foreignGapEnd = (first + 1).GetFirstSequence()
+	}
+	p.connectRelays(0, 1, 2, 3, 4)
+	p.publishAll("d")
+	require.ErrorContains(t, p.flushMessages(), "followed another publisher")
+	require.False(t, p.confirmation.isPending())
+}
+
+// addIsolatedPublisher returns a publisher that has reached neither a relay nor the ledger for twice startMargin.
+func (w *world) addIsolatedPublisher() *testPublisher {
+	p := w.addPublisher(nil)
+	p.isCutOffFromLedger = true
+	w.advanceTime(2 * startMargin)
+	return p
+}
+
+func (w *world) startProvisionalPublisher(configure func(*Config, *Route)) *testPublisher {
+	p := w.addPublisher(configure, 0, 1, 2, 3, 4)
+	p.isCutOffFromLedger = true
+	w.waitUntil(func() bool { return p.phase == phaseRunning })
+	return p
+}
+
+func TestStartDoesNotYieldToAnEarlierProvisionalRunThatHasRenumbered(t *testing.T) {
+	w := newWorld(t)
+	earlier := w.startProvisionalPublisher(func(config *Config, _ *Route) { config.MaxRunLength = 2 })
+	w.advanceTime(2 * startMargin)
+	later := w.addIsolatedPublisher()
+	earlier.publishAll("a", "b", "c")
+	w.advanceTime(time.Second)
+	later.connectRelays(0, 1, 2, 3, 4)
+	w.advanceTime(2 * renumberingDelay)
+	require.False(t, later.IsSuperseded())
+	earlier.isCutOffFromLedger, later.isCutOffFromLedger = false, false
+	later.publishConfirmed("d")
+	w.waitUntil(earlier.IsSuperseded)
+}
+
+func TestStartYieldsToALaterProvisionalRunThatReachesTheLedgerSecond(t *testing.T) {
+	w := newWorld(t)
+	earlier := w.addIsolatedPublisher()
+	later := w.startProvisionalPublisher(nil)
+	w.advanceTime(time.Second)
+	earlier.connectRelays(0, 1, 2, 3, 4)
+	w.advanceTime(2 * renumberingDelay)
+	earlier.isCutOffFromLedger = false
+	w.advanceTime(renumberingDelay / 2)
+	later.isCutOffFromLedger = false
+	w.waitUntil(earlier.IsSuperseded)
+	later.publishConfirmed("a")
+}
+
+func TestFalseGapsOfAMinorityFailNoMessageThatAResendConfirms(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.publishConfirmed("a")
+	p.disconnectRelays(2, 3, 4)
+	for _, payload := range []string{"b", "c"} {
+		p.publishAll(payload)
+		w.advanceTime(ProgressTimeout)
+	}
+	batches := w.listFrames(0, wire.TypeBatch)
+	header, err := batches[2].DecodeHeader()
+	require.NoError(t, err)
+	w.relays[2].receiveFrame(header, batches[2]) // It lacks "b".
+	for index := range 2 {
+		w.relays[index].foreignGapEnd = (p.getGeneration() + 1).GetFirstSequence()
+	}
+	p.connectRelays(0, 1, 2, 3, 4)
+	expectedfailure.Require(t, "false-gap-fails-confirmation", p.flushMessages(), "followed another publisher")
 }

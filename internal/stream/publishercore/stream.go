@@ -154,11 +154,6 @@ func (s *Stream) TakeActions() Actions {
 	return actions
 }
 
-// Publish is PublishMessage for a message that does not ask to be retained.
-func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protocol.Sequence, error) {
-	return s.PublishMessage(now, wire.Message{Subject: subject, Payload: payload})
-}
-
 // PublishMessage copies a valid message into the open batch. It returns ErrWouldBlock until the run has started and has
 // its predecessor's last values, and under backpressure.
 func (s *Stream) PublishMessage(now time.Time, message wire.Message) (protocol.Sequence, error) {

@@ -365,7 +365,7 @@ func BenchmarkPublish(b *testing.B) {
 				if p.builder.GetMessageCount() == batchSize {
 					p.SealBatch(w.now)
 				}
-				if _, err := p.Publish(w.now, "eq.AAPL", payload); err != nil {
+				if _, err := p.PublishMessage(w.now, wire.Message{Subject: "eq.AAPL", Payload: payload}); err != nil {
 					b.Fatal(err)
 				}
 				for _, relay := range p.TakeActions().Writable {

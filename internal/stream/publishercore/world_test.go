@@ -39,6 +39,8 @@ type modelRelay struct {
 
 	isRefusing, isStalled, hasBackpressure bool
 	queueDelayMs                           uint32
+	// foreignGapEnd ends a gap that no resend closes.
+	foreignGapEnd protocol.Sequence
 }
 
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) {
@@ -52,6 +54,7 @@ func (r *modelRelay) newAck() *apiv1.StreamAck {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
 	ack := r.log.NewStreamAck(true)
+	ack.GapEnd = max(ack.GapEnd, uint64(r.foreignGapEnd))
 	ack.Stalled, ack.Backpressure, ack.QueueDelayMs = r.isStalled, r.hasBackpressure, r.queueDelayMs
 	return ack
 }
@@ -243,7 +246,7 @@ func (p *testPublisher) disconnectRelays(relays ...int) {
 }
 
 func (p *testPublisher) tryPublish(payload string) error {
-	_, err := p.Publish(p.world.now, "", []byte(payload))
+	_, err := p.PublishMessage(p.world.now, wire.Message{Payload: []byte(payload)})
 	return err
 }
 

@@ -37,7 +37,7 @@ func TestAccessEndsOnAConnectionWithoutTraffic(t *testing.T) {
 			t.Parallel()
 			f, key := newFixture(t, 1), identity.GenerateKey()
 			now := protocol.NewTimestamp(f.getTime())
-			terms := ticket.Terms{Subscriber: key.Public(), IsUnlimited: true, Expiry: now.Add(lifetime), RevocationTag: secret.ComputeTag(account, key.Public(), now)}
+			terms := ticket.Terms{Subscriber: key.Public(), IsUnlimited: true, Expiry: now.Add(lifetime), RevocationTag: new(revocation.Tagger).ComputeTag(secret, account, key.Public(), now)}
 			subscriber := f.subscribeAs(0, credentials{key: key, ticket: ticket.NewStream(testNetwork, f.route).IssueChain(f.serviceKey, terms)[0]}, nil)
 			if test.prepare != nil {
 				test.prepare(f)

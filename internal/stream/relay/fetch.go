@@ -64,6 +64,7 @@ func (f *fetch) start() error {
 		replaced.postClose(errReplaced)
 	}
 	st.fetches[f.id] = f
+	st.requestTickLocked(st.server.config.Now())
 	st.addFeedLocked(&f.feed)
 	mode := &apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.request.GetAfterSequence()}
 	if mode.AfterSequence == 0 && st.log.GetByteCount() > maxFirstFetchBytes {

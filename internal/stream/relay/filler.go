@@ -45,6 +45,7 @@ func (st *stream) startFillingLocked() {
 	f := &st.filler
 	if f.isDue, f.retryAt = true, (time.Time{}); !f.isRunning && len(st.listPeers()) > 0 {
 		f.isRunning = st.server.startWorker(st.fillGaps)
+		st.server.ticker.requestTick()
 	}
 }
 

@@ -91,7 +91,7 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	case st.hasPublisher && !st.isClosed && st.isPublisherLateLocked(now):
 		f.dialCount, *attempts = 0, followAttempts{}
 		st.checkPeerTrialLocked(now)
-	case st.hasPublisher || st.isClosed:
+	case st.hasPublisher || st.isClosed || !f.isNeeded && f.currentCount > 0: // Without a subscriber the peer's backlog is enough.
 		f.cancelAll()
 		f.dialCount, *attempts = 0, followAttempts{}
 	case !f.isNeeded && !mayLackValues || len(f.cancelByPeer)-len(f.stalledPeers) >= followedPeerCount:

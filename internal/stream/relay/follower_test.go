@@ -54,6 +54,20 @@ func TestRelayFollowsAPeerWhileItsPublisherLinkIsCut(t *testing.T) {
 	f.waitUntil(1, func(s relay.Statistics) bool { return s.ConnectionCount == 1 })
 }
 
+func TestRelayWithoutASubscriberLeavesItsPeerAfterTheBacklog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	publisher := f.startPublisher(1)
+	publisher.publishBatches(2)
+	keepPublisherAlive(publisher)
+	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 2 })
+	f.waitUntil(1, func(s relay.Statistics) bool { return s.ConnectionCount == 1 })
+
+	require.NoError(t, publisher.WriteFrames(publisher.run.SignPayloads(time.Now(), "a")))
+	f.subscribeAt(0, nil)
+	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 3 })
+}
+
 func TestRelayWithAProofOfTheNextRunFollowsItsOnlyCurrentPeer(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 3)

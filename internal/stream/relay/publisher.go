@@ -18,6 +18,8 @@ const (
 	// frames. Steady traffic rarely pauses that long, so liveness checks add almost no packets.
 	minPingSilence    = time.Second
 	pingSilenceFactor = 8
+	// A link whose reads are minAckedInterval apart has each acknowledged at once. That needs no tick, and no more packets.
+	minAckedInterval = 100 * time.Millisecond
 	// pongTimeout is how long a pinged link may stay silent before its streams are declared stalled.
 	pongTimeout = 2 * time.Second
 	// maxLinksPerStream leaves room for a publisher's standbys and half-open connections.
@@ -107,7 +109,9 @@ func (l *publisherLink) handleFrames(frames []wire.Frame) error {
 	}
 	if l.isAckDue || l.unacknowledgedBytes >= maxUnacknowledgedBytes {
 		l.sendAck()
-	} else if len(l.pendingAcks) > 0 && now.Sub(l.ackedAt) >= maintenanceInterval {
+	} else if len(l.pendingAcks) > 0 && now.Sub(l.ackedAt) < maintenanceInterval && l.meanInterval < minAckedInterval {
+		l.shard.server.ticker.requestTick()
+	} else if len(l.pendingAcks) > 0 {
 		l.ackedAt = now
 		l.shard.Post(l.sendAck) // It follows the deliveries, and carries TCP's acknowledgement.
 	}
@@ -213,6 +217,7 @@ func (l *publisherLink) appendFrame(st *stream, verifiedBy *route, header wire.H
 	if st.lateLink.isLogLate && st.lateLink.lateReceivedAt.Equal(l.receivedAt) {
 		l.lateReceivedAtNs.Store(l.receivedAt.UnixNano())
 	}
+	st.requestTickLocked(l.receivedAt)
 	if header.GetRun() != previousRun || previousPublisher != l || header.Type == wire.TypeRunEnd {
 		return ackWithProof
 	}
@@ -221,9 +226,13 @@ func (l *publisherLink) appendFrame(st *stream, verifiedBy *route, header wire.H
 
 // checkLiveness pings a link that has gone silent, and marks it suspect when no frame follows.
 func (l *publisherLink) checkLiveness(now time.Time) {
+	pingAt := l.receivedAt.Add(max(minPingSilence, pingSilenceFactor*l.meanInterval))
+	if pingAt.Sub(now) < connectionCheckInterval-maintenanceInterval {
+		l.shard.server.ticker.requestTick()
+	}
 	if !l.pingedAt.IsZero() {
 		l.isSuspect.Store(now.Sub(l.pingedAt) > pongTimeout)
-	} else if now.Sub(l.receivedAt) > max(minPingSilence, pingSilenceFactor*l.meanInterval) {
+	} else if now.After(pingAt) {
 		l.pingedAt = now
 		l.sendControl(wire.TypePing, &apiv1.Ping{})
 	}

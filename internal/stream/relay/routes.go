@@ -147,6 +147,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.ticker.requestTick()
 	defer s.requestAllChecks()
 	s.declaredCapacity = int(protocol.GetRelayCapacity(declaredCapacity))
 	var added []*stream

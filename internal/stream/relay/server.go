@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +39,7 @@ type Server struct {
 	shards      []*shard
 	collector   prometheus.Collector
 	lossReports chan LossReport
+	ticker      *ticker
 	ctx         context.Context
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
@@ -77,6 +77,7 @@ func Start(config Config) (*Server, error) {
 		config:        config,
 		nodeKey:       config.Key.Public(),
 		lossReports:   make(chan LossReport, maxQueuedLossReports),
+		ticker:        newTicker(timer.NewPrecise()),
 		ringLimiter:   rate.NewLimiter(followRate, 4*followRate),
 		followLimiter: rate.NewLimiter(followRate, 4*followRate),
 		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
@@ -90,6 +91,7 @@ func Start(config Config) (*Server, error) {
 	}
 	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	context.AfterFunc(s.ctx, s.ticker.timer.Close)
 	if err := s.startWorkers(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -192,34 +194,4 @@ func (s *Server) listStreams() []*stream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.AppendSeq(make([]*stream, 0, len(s.streams)), maps.Values(s.streams))
-}
-
-func (s *Server) runMaintenance() {
-	var meter bandwidthMeter
-	ticker := timer.NewPrecise()
-	context.AfterFunc(s.ctx, ticker.Close)
-	for tickCount, dueAt := 0, time.Now(); ; tickCount++ {
-		dueAt = dueAt.Add(max(time.Since(dueAt).Truncate(maintenanceInterval), maintenanceInterval)) // Missed ticks become one.
-		if ticker.Reset(time.Until(dueAt)); !ticker.Wait() {
-			return
-		}
-		for _, sh := range s.shards {
-			sh.delay.sendProbe(dueAt, sh.Post)
-		}
-		for _, sh := range s.shards {
-			sh.Execute(sh.checkPublishers)
-		}
-		if tickCount%int(connectionCheckInterval/maintenanceInterval) == 0 {
-			for _, sh := range s.shards {
-				sh.Execute(sh.checkConnections)
-			}
-			s.shedTraffic(&meter)
-		}
-		now := s.config.Now()
-		for _, st := range s.listStreams() {
-			if isExpired := st.checkTimeouts(now); isExpired {
-				s.removeExpiredStream(st, now)
-			}
-		}
-	}
 }

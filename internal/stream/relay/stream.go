@@ -149,6 +149,7 @@ func (st *stream) updateStatusLocked(now time.Time) {
 		st.hasPublisher, st.isStalled = hasPublisher, isStalled
 		st.scheduleFanOutsLocked()
 	}
+	st.requestTickLocked(now)
 }
 
 // addLaggingFeeds changes laggingCount, and tells the publisher when that starts or ends backpressure.
@@ -170,11 +171,14 @@ func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 		st.dismissPublisherLocked()
 		st.scheduleFanOutsLocked()
 	}
-	st.trimLogLocked(now)
+	if st.trimLogLocked(now); st.unreadBytes > 0 {
+		st.server.ticker.requestTick()
+	}
 	st.updateStatusLocked(now)
 	st.checkFollowerLocked(now)
 	st.checkPeerRingLocked(now)
 	st.checkFillerLocked(now)
+	st.requestTickLocked(now)
 	return st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
 }
 

@@ -115,6 +115,7 @@ func (sub *subscriber) register() error {
 	}
 	st.subscribers[sub.access.subscriberKey] = sub
 	st.follower.isNeeded = true
+	st.requestTickLocked(s.config.Now())
 	if sub.access.batchLimit > 0 { // The ticket's grant has just had the route.
 		sub.signedRoute = st.signedRoute
 	}

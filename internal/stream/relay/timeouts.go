@@ -13,6 +13,8 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 	// connectionCheckInterval is the resolution of the connections' timeouts.
 	connectionCheckInterval = time.Second
+	// streamCheckInterval is the longest time between two checks of a stream, and so the resolution of its history's expiry.
+	streamCheckInterval = 4 * time.Second
 )
 
 // getSilenceTimeout returns the longest silence of a stream whose publisher sends heartbeats.

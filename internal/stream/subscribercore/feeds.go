@@ -26,8 +26,9 @@ type feedState struct {
 	hasRedialedPrimary bool
 	// liveUntil keeps the backup live after the primary has recovered.
 	liveUntil time.Time
-	// backupFailingSince is zero unless the live backup has a fault.
+	// backupFailingSince is zero unless the live backup has a fault. It is kept for at least stallDelay from then.
 	backupFailingSince time.Time
+	stallDelay         time.Duration
 	// needsSuccessor is true while the live backup is due for replacement, but has the only feed of a backlog.
 	needsSuccessor bool
 	// rotationCount counts consecutive live backups that did not help.
@@ -134,9 +135,10 @@ func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
 	}
 }
 
-// stopFeed closes a link whose dial has not begun, or that may have a backlog in flight, which a SetMode would not stop.
+// stopFeed closes a dial that no repair needs, and a link that may have a backlog in flight, which a SetMode would not stop.
 func (s *Subscription) stopFeed(relay *relayState) {
-	if primary := s.relays[0].link; !relay.link.isQueued && (relay.link.isCurrent || primary != nil && primary.IsCurrent()) {
+	link, primary := relay.link, s.relays[0].link
+	if !link.isQueued && (link.isOpen || len(relay.repair.requests) > 0) && (link.isCurrent || primary != nil && primary.IsCurrent()) {
 		s.setMode(relay, Mode{Start: StartRepairOnly})
 	} else {
 		s.retireBackup(relay)
@@ -221,13 +223,16 @@ func (s *Subscription) rotateFailingBackup() {
 		}
 		return
 	}
-	feeds.backupFailingSince = GetEarliest(feeds.backupFailingSince, s.now)
+	if feeds.backupFailingSince.IsZero() {
+		feeds.backupFailingSince, feeds.stallDelay = s.now, s.drawStallDelay(backup)
+	}
 	delay := s.getRotationDelay(feeds.rotationCount)
 	if backup.link.fault == FaultLate {
 		delay = s.getLateDelay()
 	} else if feeds.failedBackupCount < len(s.relays)-2 {
 		delay = firstRotationDelay
 	}
+	delay = max(delay, feeds.stallDelay, s.getCongestedTimeout())
 	// A second late feed only adds load to a path that may be congested.
 	isRedundant := backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup
 	isRotationDue := len(s.relays) > 2 && (feeds.needsSuccessor || s.pollDeadline(feeds.backupFailingSince.Add(delay)))
@@ -241,6 +246,15 @@ func (s *Subscription) rotateFailingBackup() {
 		s.relays = append(removeRelay(s.relays, backup), backup)
 		s.retireBackup(backup)
 	}
+}
+
+// drawStallDelay is 0 unless the primary and backup both declare a stall. The likely cause is then the publisher, whose whole
+// audience searches at once, so each further relay waits for a few of the stream's batches. One that lies would gain more by silence.
+func (s *Subscription) drawStallDelay(backup *relayState) time.Duration {
+	if primary := s.relays[0].link; primary != nil && primary.fault == FaultStall && backup.link.fault == FaultStall {
+		return s.addJitter(min(pingIntervalFactor*primary.meanInterval, s.route.Deadline)).Truncate(time.Microsecond)
+	}
+	return 0
 }
 
 // cancelSuccessor puts a successor that has not taken over behind the other backups, so that the next attempt tries another.

@@ -89,6 +89,8 @@ type Link struct {
 	isCatchingUp bool
 	// tolerantUntil lengthens the timeouts after a silence that ended by itself, as silences do on a busy host.
 	tolerantUntil time.Time
+	// congestedTimeout is Subscription.getCongestedTimeout at the last tick. It lengthens the ConnectTimeout.
+	congestedTimeout time.Duration
 }
 
 // NewLink returns the classifier of a connection whose dial starts at now.

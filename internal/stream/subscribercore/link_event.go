@@ -52,10 +52,12 @@ const (
 	LinkRepairEnd
 	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, Header (as in LinkAck).
 	LinkClosed
-	// LinkQueued means that the dial waits behind others of the same host.
+	// LinkQueued means that the dial waits behind others of the same host. It and the later kinds are a dial's progress.
 	LinkQueued
 	// LinkDequeued starts a queued dial, and its timeout anew.
 	LinkDequeued
+	// LinkConnected means that the relay's host has accepted the dial's TCP connection. A driver may omit it.
+	LinkConnected
 )
 
 // LinkEvent is one decoded frame, or another event of one connection.

@@ -14,10 +14,15 @@ func (l *Link) GetWakeTime() time.Time {
 	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone:
 		return GetEarliest(l.requestedAt.Add(l.getSilenceTimeout()), l.getSilenceTime())
 	case l.isAwaitingResponse():
-		return GetEarliest(l.requestedAt.Add(l.config.ConnectTimeout), l.getSilenceTime())
+		return GetEarliest(l.getTimeoutTime(), l.getSilenceTime())
 	default:
 		return GetEarliest(l.getPingTime(), l.getSilenceTime())
 	}
+}
+
+// getTimeoutTime returns when an unanswered request ends the link.
+func (l *Link) getTimeoutTime() time.Time {
+	return l.requestedAt.Add(max(l.config.ConnectTimeout, l.congestedTimeout))
 }
 
 func (l *Link) getSilenceTimeout() time.Duration {
@@ -48,7 +53,7 @@ func (l *Link) getPingTime() time.Time {
 
 func (l *Link) checkTimers(now time.Time) (observation Observation) {
 	switch {
-	case l.isAwaitingResponse() && isDue(now, l.requestedAt.Add(l.config.ConnectTimeout)):
+	case l.isAwaitingResponse() && isDue(now, l.getTimeoutTime()):
 		return l.raiseFault(FaultDisconnected)
 	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone && isDue(now, l.requestedAt.Add(l.getSilenceTimeout())):
 		return l.raiseFault(FaultSilence)

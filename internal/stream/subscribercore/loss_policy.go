@@ -22,7 +22,8 @@ const (
 // Service counts the batches that a relay delivered and missed.
 type Service struct {
 	ReceivedCount, MissedCount uint64
-	// IsUnavailable is true when the last missed batch belongs to an outage.
+	// IsUnavailable is true when the last missed batch belongs to an outage. A FaultUnauthenticated is usually a skip, and an
+	// auditor's search for an outage costs much more.
 	IsUnavailable bool
 }
 
@@ -105,7 +106,8 @@ func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, 
 	p.lostCount += batchCount
 	p.lostMessageCount += messageCount
 	p.service.MissedCount += batchCount
-	if p.service.IsUnavailable = fault.GetClass() != ClassRelay; p.service.IsUnavailable {
+	isOutage := fault.GetClass() != ClassRelay
+	if p.service.IsUnavailable = isOutage && fault != FaultUnauthenticated; isOutage {
 		p.currentOutage.batchCount += batchCount
 		if p.outageSeenAt.IsZero() {
 			p.outageSeenAt = now

@@ -69,3 +69,10 @@ func TestOnlyARelayFaultAfterAnOutageIsReportedWithinTwoEpochs(t *testing.T) {
 	require.False(t, policy.RecordLoss(origin.Add(2*epochLength-1), 1, 1, FaultSkip))
 	require.True(t, policy.RecordLoss(origin.Add(2*epochLength), 1, 1, FaultSkip))
 }
+
+func TestUnauthenticatedFaultIsNotReportedAsAnOutage(t *testing.T) {
+	policy := NewLossPolicy(origin, epochLength, func() float64 { return 0 })
+	require.True(t, policy.RecordLoss(origin, 1, 1, FaultUnauthenticated))
+	require.Equal(t, Service{MissedCount: 1}, policy.TakeReport(origin))
+	require.EqualValues(t, 1, policy.EndEpoch().OutageCount)
+}

@@ -20,10 +20,10 @@ type behavior struct {
 	isSilent, isFrozen, isDown bool
 	// isFull refuses redundant connections.
 	isFull bool
-	// liveDelay holds back the live feed, and repairDelay each repaired batch.
-	liveDelay, repairDelay, closeAfter time.Duration
-	deniesRepairs, claimsToBeBehind    bool
-	ignoresRepairs                     bool
+	// liveDelay holds back the live feed, repairDelay each repaired batch, and pongDelay each Pong.
+	liveDelay, repairDelay, pongDelay, closeAfter time.Duration
+	deniesRepairs, claimsToBeBehind               bool
+	ignoresRepairs                                bool
 	// lostRepairCount is the number of further repaired batches that the relay omits.
 	lostRepairCount int
 }
@@ -188,7 +188,7 @@ func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
 	case action.Kind == ActionDial, action.Kind == ActionSetMode:
 		r.startFeed(connection, action.Mode)
 	case action.Kind == ActionPing, action.Kind == ActionSetRedundant:
-		r.sendEvent(connection, LinkEvent{Kind: LinkPong, Head: connection.position}, 0)
+		r.sendEvent(connection, LinkEvent{Kind: LinkPong, Head: connection.position}, r.pongDelay)
 	case action.Kind == ActionRepair && !r.ignoresRepairs:
 		r.answerRepair(connection, action)
 	}

@@ -84,6 +84,8 @@ type model struct {
 	isPublishing  bool
 	burstLength   int
 	publisherSkew time.Duration
+	// handleFrame, unless nil, receives each signed frame.
+	handleFrame func(wire.Header)
 }
 
 func newModel(t *testing.T, seed uint64, relayCount int) *model {
@@ -187,6 +189,9 @@ func (m *model) signFrame(frameType wire.FrameType, messageCount int) {
 	}
 	for _, relay := range m.relays {
 		relay.forwardFrame(header)
+	}
+	if m.handleFrame != nil {
+		m.handleFrame(header)
 	}
 	interval := wire.GetHeartbeatInterval(epochLength)
 	if m.burstLength >= wire.BurstBatchCount {

@@ -14,6 +14,8 @@ const (
 	maxBufferedBytes = 16 << 20
 	// batchOverhead approximates the memory of a queued batch beyond its frame.
 	batchOverhead = 256
+	// busyBatchCount is the orderState.recentBatchCount of a stream with four to eight batches a second.
+	busyBatchCount = 8
 )
 
 // GetQueuedSize returns the memory that a queue accounts for a batch.
@@ -46,7 +48,17 @@ type orderState struct {
 	provisional wire.Generation
 	// optional is the message that StartLatest selects, if no feed is known to carry it. It is no gap if all relays lack it.
 	optional protocol.Sequence
+	// recentBatchCount counts the delivered batches, and halves for each second of publish time up to countedSecond.
+	recentBatchCount int
+	countedSecond    int64
 }
+
+func (o *orderState) countDelivery(header wire.Header) {
+	second := max(header.GetPublishTime().Unix(), o.countedSecond)
+	o.recentBatchCount, o.countedSecond = o.recentBatchCount>>min(second-o.countedSecond, 30)+1, second
+}
+
+func (o *orderState) isBusy() bool { return o.recentBatchCount > busyBatchCount }
 
 // acceptEvent takes what a link event proves or carries. It returns true for the first copy of a batch.
 func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstCopy bool) {
@@ -119,6 +131,7 @@ func (s *Subscription) deliverBatches() {
 		if continuity != wire.Stale {
 			s.emitAction(Action{Kind: ActionDeliver, Relay: batch.relay, Header: batch.header, Frame: batch.frame, After: order.head})
 			order.head = batch.header.GetHead()
+			order.countDelivery(batch.header)
 			s.extendDrain()
 		}
 		order.bufferedBytes -= GetQueuedSize(batch.frame)

@@ -2,6 +2,10 @@ package subscribercore
 
 import "slices"
 
+// slowSearchWidth bounds the dials of a search for a slow stream's feed, until a heartbeat is overdue. It covers a route of seven relays.
+// A sudden congestion looks like a partition at first, and a crowd that dials every relay then spreads it to their hosts.
+const slowSearchWidth = 6
+
 // search paces one pass over the relays for a live feed or a repair. It tries as many relays at once as have failed it, so
 // it reaches the last of n within log2(n) response timeouts, and costs nothing while the first one answers.
 type search struct {
@@ -33,10 +37,16 @@ func (s *Subscription) hasFailedRepair(relay *relayState) bool {
 func (p search) needsRelay() bool { return p.pendingCount < max(p.failedCount, 1) }
 
 // mayExceedLinkLimit reports whether the search may dial relay beyond maxBackupLinks. A subscriber that hears no relay does
-// so only once, or it would start a handshake with each when its own path returns.
+// so only once, or it would start a handshake with each when its own path returns. One that hears relays late never does.
 func (s *Subscription) mayExceedLinkLimit(relay *relayState, mode Mode, pass search) bool {
-	return pass.failedCount >= maxBackupLinks && !s.heardAt.Before(relay.dialedAt) &&
-		(mode.Start != StartRepairOnly || s.pollDeadline(s.repairedAt.Add(minResponseTimeout)))
+	if pass.failedCount < maxBackupLinks || s.getCongestedTimeout() > 0 || s.feeds.primaryFault == FaultLate || s.heardAt.Before(relay.dialedAt) {
+		return false
+	}
+	if mode.Start == StartRepairOnly {
+		return s.pollDeadline(s.repairedAt.Add(minResponseTimeout))
+	}
+	return s.linkCount <= slowSearchWidth || s.order.isBusy() ||
+		s.pollDeadline(s.order.latest.GetPublishTime().Add(s.getMaxTimeout()-s.route.ClockOffset))
 }
 
 // demoteOverdueBackups puts the backups that a live one has overtaken behind the others, so that the next search starts

@@ -109,6 +109,18 @@ func TestOnlyReachableRelayIsFoundWithinTheDeadline(t *testing.T) {
 	}
 }
 
+func TestSearchOnASlowStreamIsNarrow(t *testing.T) {
+	m := newModel(t, 1, 12)
+	m.subscribe(Config{})
+	m.publishBatches(3, time.Second)
+	m.setBehaviors(m.relays[:11], behavior{isFrozen: true})
+	m.publishBatches(15, time.Second)
+	m.requireNoGap()
+	require.LessOrEqual(t, m.maxLinkCount, 2+slowSearchWidth, "one backup may take the turn of a primary between two dials")
+	require.Less(t, m.getMaxDelay(), 2*deadline)
+	requireVector(t, "search_on_a_slow_stream_is_narrow", m)
+}
+
 func TestOnlyRelayWithAPublisherIsFoundInOneRound(t *testing.T) {
 	t.Parallel()
 	for servingIndex := 1; servingIndex < maxRelayCount; servingIndex++ {
@@ -125,6 +137,27 @@ func TestOnlyRelayWithAPublisherIsFoundInOneRound(t *testing.T) {
 			require.Less(t, m.getMaxDelay(), 2*time.Second+time.Duration(servingIndex)*750*time.Millisecond, "relay at index %d", servingIndex)
 		}
 	}
+}
+
+func TestLossOfASlowStreamsPublisherCausesFewDials(t *testing.T) {
+	m := newModel(t, 1, maxRelayCount)
+	m.subscribe(Config{})
+	m.publishBatches(20, 5*time.Second)
+	m.stopPublisher(true)
+	m.advance(8 * time.Second)
+	require.Equal(t, 4, m.countDials())
+}
+
+func TestOnlyRelayWithTheSlowStreamsPublisherIsFound(t *testing.T) {
+	m := newModel(t, 1, 7)
+	m.subscribe(Config{})
+	m.publishBatches(20, 5*time.Second)
+	for _, relay := range m.relays[:6] {
+		stallRelay(relay)
+	}
+	m.publishBatches(20, 5*time.Second)
+	m.requireNoGap()
+	require.Less(t, m.getMaxDelay(), 5*deadline)
 }
 
 func TestGapIsReportedInTimeAfterALongOutageOfThePrimary(t *testing.T) {

@@ -1,9 +1,16 @@
 """Checks that a relay with a fault of its own is in maintenance before any case, with real processes and 10-minute epochs.
 
 Usage, as root, after `make build`: unshare --net python3 test/reproductions/core/own_loss.py FAULT [MESSAGES_PER_S [LINK_LOSS_PERCENT]]
-FAULT is outbound or inbound (its link loses 10% of the packets), skips (its process omits 10% of the batches), or subscribers
-(the paths of all its subscribers lose 30%, and it must stay). CONTROL=1 turns automatic maintenance off.
+FAULT is outbound or inbound (its link loses 10% of the packets), skips (its process omits 10% of the batches), subscribers
+(the paths of all its subscribers lose 30%, and it must stay), or stalls (its link holds packets back and loses none, and it must stay). CONTROL=1 turns automatic maintenance off.
+TUNNEL=1 gives the link a round trip of 70 ms, which stalls always has.
 """
+import contextlib
+import fcntl
+import queue
+import struct
+import threading
+
 from court_network import *
 
 FAULT: str = sys.argv[1]
@@ -11,10 +18,41 @@ MESSAGES_PER_S: int = int(sys.argv[2]) if len(sys.argv) > 2 else 5
 LINK_LOSS_PERCENT: int = int(sys.argv[3]) if len(sys.argv) > 3 else 10
 RELAY_COUNT, STAKE, WARM_UP_S, TIMEOUT_S = 13, 100000, 90, 330
 SUBSCRIBER_IP = "198.18.9.1"
+TUNNEL_DELAY_S, STALL_S, STALL_PERIOD_S = 0.035, 0.8, 1.5
+TUNSETIFF, IFF_TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
+
+
+class Tunnel:
+    """Joins the devices outer and inner in user space. While is_starved, it forwards nothing for STALL_S of each STALL_PERIOD_S."""
+
+    def __init__(self) -> None:
+        self.is_starved: bool = False
+        descriptors = [os.open("/dev/net/tun", os.O_RDWR) for _ in range(2)]
+        for descriptor, name in zip(descriptors, (b"outer", b"inner")):
+            fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH", name, IFF_TUN_WITHOUT_HEADER))
+        self.directions: list[list[int]] = [descriptors, descriptors[::-1]]
+
+    def start_forwarding(self) -> None:
+        for source, destination in self.directions:
+            packets: queue.Queue[tuple[float, bytes]] = queue.Queue()
+            threading.Thread(target=self.read_packets, args=(source, packets), daemon=True).start()
+            threading.Thread(target=self.write_packets, args=(destination, packets), daemon=True).start()
+
+    def read_packets(self, source: int, packets: queue.Queue[tuple[float, bytes]]) -> None:
+        with contextlib.suppress(OSError):  # The device ends with its namespace.
+            while packet := os.read(source, 65536):
+                packets.put((time.time() + TUNNEL_DELAY_S, packet))
+
+    def write_packets(self, destination: int, packets: queue.Queue[tuple[float, bytes]]) -> None:
+        while True:
+            due_at, packet = packets.get()
+            time.sleep(max(0, due_at - time.time(), self.is_starved * (STALL_S - time.time() % STALL_PERIOD_S)))
+            with contextlib.suppress(OSError):
+                os.write(destination, packet)
 
 
 class SplitNetwork(Network):
-    """Relay 1 has a network namespace of its own, behind a veth pair."""
+    """Relay 1 has a network namespace of its own, behind a veth pair or a Tunnel."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -22,9 +60,13 @@ class SplitNetwork(Network):
         holder = self.start_process("namespace", "--net", "sleep", "infinity", binary="unshare")
         wait_until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 10, "the namespace")
         self.relay_prefix: list[str] = ["nsenter", "--net", "--target", str(holder.pid)]
-        self.run_script([], f"ip link set lo up; ip address add 198.18.0.1/16 dev lo; ip link add outer type veth peer inner netns {holder.pid};"
+        self.tunnel: Tunnel | None = Tunnel() if FAULT == "stalls" or os.environ.get("TUNNEL") else None
+        self.run_script([], f"ip link {'set' if self.tunnel else 'add outer type veth peer'} inner netns {holder.pid};"
+                            "ip link set lo up; ip address add 198.18.0.1/16 dev lo;"
                             "ip address add 198.19.0.1/24 dev outer; ip link set outer up")
         self.run_script(self.relay_prefix, "ip link set lo up; ip address add 198.19.0.2/24 dev inner; ip link set inner up; ip route add default via 198.19.0.1")
+        if self.tunnel:
+            self.tunnel.start_forwarding()
 
     def run_script(self, prefix: list[str], script: str) -> None:
         subprocess.run([*prefix, "sh", "-ec", script], check=True)
@@ -73,13 +115,16 @@ def run(network: SplitNetwork) -> tuple[bool, str]:
     time.sleep(WARM_UP_S)
     if FAULT == "skips":
         network.daemons["relay1"].send_signal(signal.SIGUSR1)
+    elif FAULT == "stalls":
+        network.tunnel.is_starved = True
     else:
         network.set_packet_loss(True)
-    relay, elapsed_s = wait_for_change(network, "active", TIMEOUT_S / 2 if FAULT == "subscribers" else TIMEOUT_S)
+    must_stay = FAULT in ("subscribers", "stalls")
+    relay, elapsed_s = wait_for_change(network, "active", TIMEOUT_S / 2 if must_stay else TIMEOUT_S)
     case_count = len(network.list_cases(1) + network.query_json("case", "list", "--closed", "--relay", 1))
     summary = f"after {elapsed_s:.0f} s relay 1 is {relay['status']}, with a stake of {relay['stake']} and {case_count} cases"
-    if FAULT == "subscribers":
-        return relay["status"] != "active", summary
+    if must_stay:
+        return relay["status"] != "active", f"{summary}; {network.read_gauges()}"
     is_protected = relay["status"] == "maintenance" and relay["stake"] == STAKE and case_count == 0
     if FAULT == "skips" or not is_protected:
         return not is_protected, summary

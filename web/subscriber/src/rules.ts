@@ -3,4 +3,3 @@
 export const allowedLossPercent = 1;
 export const ejectedLossPercent = 10;
 export const windowEpochs = 3;
-export const withholdingMultiplier = 5;

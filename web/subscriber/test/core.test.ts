@@ -72,8 +72,8 @@ test("a vector with another action fails", () => {
 test("a withholding receipt is sent with the probability of its claim", () => {
   const loss = { totalCount: 64, outageCount: 11, outageTime: 7_000_000, lossCount: 1, lostMessageCount: 30 };
   const stated = { lossMillionths: 15_625, outageMillionths: 171_875, outageMs: 7000, lostMessageCount: 30 };
-  assert.deepEqual(drawStatedLoss(loss, 1, 0.24), { ...stated, minReceiptMillionths: 1 });
-  assert.equal(drawStatedLoss(loss, 1, 0.25), undefined);
+  assert.deepEqual(drawStatedLoss(loss, 1, 0.328), { ...stated, minReceiptMillionths: 1 });
+  assert.equal(drawStatedLoss(loss, 1, 0.328125), undefined);
   assert.deepEqual(drawStatedLoss(loss, 1_000_000, 0.99), { ...stated, minReceiptMillionths: 1_000_000 });
   assert.equal(drawStatedLoss(loss, 0, 0), undefined);
 });

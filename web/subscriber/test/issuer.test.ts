@@ -117,6 +117,23 @@ test("a page's watchlist takes two requests to one issuer", async (context) => {
   assert.deepEqual(batchLengths, [1, 49]);
 });
 
+test("a page's renewals become rarer while no issuer answers, and find the one issuer that returns", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  context.mock.method(Math, "random", () => 0.99);
+  const pool = new IssuerPool();
+  const [outageMs, issuerCount] = [3_600_000, 5];
+  let attemptCount = 0;
+  for (let isRenewed = false; !isRenewed; nowMs += 5000) {
+    for (let index = 0; index < issuerCount; index++) {
+      const send = async () => (attemptCount++, nowMs < outageMs || index < issuerCount - 1 ? down() : (isRenewed = true));
+      await pool.sendRequest("renewal", `https://issuer${index}`, send as () => Promise<unknown>).catch(() => undefined);
+    }
+  }
+  assert.ok(attemptCount <= 60 * issuerCount, `${attemptCount} attempts`);
+  assert.ok(nowMs <= outageMs + 130_000, `renewed at ${nowMs} ms`);
+});
+
 test("a page's joins become rarer while no issuer answers, and follow an outage within its length", async (context) => {
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);

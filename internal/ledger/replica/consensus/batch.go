@@ -15,6 +15,9 @@ import (
 //	trailer      the proposer's signature, encoded as a command; absent before machine version 4
 const batchHeaderBytes = 16
 
+// typicalCommandBytes is just below the size of the smallest transaction.
+const typicalCommandBytes = 128
+
 // requestID identifies a batch or a read request.
 type requestID struct{ incarnation, sequence uint64 }
 
@@ -56,7 +59,7 @@ func splitBatch(data []byte) ([][]byte, error) {
 	if len(data) < batchHeaderBytes {
 		return nil, fmt.Errorf("batch has %d bytes, expected at least %d", len(data), batchHeaderBytes)
 	}
-	var commands [][]byte
+	commands := make([][]byte, 0, len(data)/typicalCommandBytes)
 	for rest := data[batchHeaderBytes:]; len(rest) > 0; {
 		command, length := protowire.ConsumeBytes(rest)
 		if length < 0 {

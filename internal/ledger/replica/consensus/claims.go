@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // claim orders the processes that use one member's key, such as a paused virtual machine and its clone. A replica
@@ -19,8 +20,16 @@ func newClaim(encoded *replicapb.Claim) claim {
 	return claim{encoded.GetGeneration(), encoded.GetIncarnation()}
 }
 
-func (c claim) encode(memberID uint64) *replicapb.Claim {
-	return &replicapb.Claim{MemberId: memberID, Generation: c.generation, Incarnation: c.incarnation}
+func (c claim) encode(memberID uint64, signature []byte) *replicapb.Claim {
+	return &replicapb.Claim{MemberId: memberID, Generation: c.generation, Incarnation: c.incarnation, Signature: signature}
+}
+
+const claimDomain identity.Domain = "replica-claim"
+
+// isOwnClaim reports whether a process with this replica's key has signed encoded.
+func (c *Core) isOwnClaim(encoded *replicapb.Claim) bool {
+	return encoded.GetMemberId() == c.id &&
+		c.config.Key.Public().Verify(claimDomain, c.config.Network, mustMarshal(newClaim(encoded).encode(c.id, nil)), encoded.Signature)
 }
 
 func (c claim) isBelow(other claim) bool {
@@ -34,15 +43,15 @@ func (p *peerState) acceptClaim(envelope *replicapb.Envelope) bool {
 		return true
 	}
 	if p.claim.isBelow(sender) {
-		p.claim = sender
+		p.claim, p.claimSignature = sender, envelope.ClaimSignature
 	}
 	return p.claim == sender
 }
 
 func (c *Core) listClaims() (claims []*replicapb.Claim) {
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
-		if known := c.peers[id].claim; known.generation > 0 {
-			claims = append(claims, known.encode(id))
+		if peer := c.peers[id]; peer.claim.generation > 0 {
+			claims = append(claims, peer.claim.encode(id, peer.claimSignature))
 		}
 	}
 	return claims
@@ -56,7 +65,7 @@ func (c *Core) mergeClaims(claims ...*replicapb.Claim) bool {
 			c.restartAfterSupersession(reported.generation + 1)
 			return false
 		case id != c.id && isValidID(id) && c.ensurePeer(id).claim.isBelow(reported):
-			c.ensurePeer(id).claim = reported
+			c.peers[id].claim, c.peers[id].claimSignature = reported, encoded.Signature
 		}
 	}
 	return true
@@ -106,5 +115,7 @@ func (c *Core) replaceIncarnation(generation uint64) {
 
 func (c *Core) startIncarnation(generation uint64) {
 	c.claim = claim{generation, c.config.Random.Uint64() | 1}
+	c.claimSignature = c.config.Key.Sign(claimDomain, c.config.Network, mustMarshal(c.encode(c.id, nil)))
+	c.trust = trustState{}
 	c.recovery = recoveryState{round: 1, isProbeDue: true, reports: map[uint64]*replicapb.Report{}, witnesses: map[uint64]bool{}}
 }

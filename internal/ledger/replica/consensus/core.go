@@ -39,6 +39,8 @@ type Core struct {
 	config Config
 	id     uint64
 	claim
+	claimSignature []byte
+
 	node      *raft.RawNode
 	log       *memoryLog
 	peers     map[uint64]*peerState
@@ -55,6 +57,7 @@ type Core struct {
 	role      raft.StateType
 
 	election   electionState
+	trust      trustState
 	recovery   recoveryState
 	membership membershipState
 	writes     writeState
@@ -72,8 +75,9 @@ type peerState struct {
 	machineVersion uint32
 	lastHeardTick  uint64
 	// claim is the highest one known. refusal is the peer's last envelope, if that was a Refusal.
-	claim   claim
-	refusal *replicapb.Refusal
+	claim          claim
+	claimSignature []byte
+	refusal        *replicapb.Refusal
 	// admission is the entry that this leader proposed for the peer's recovery.
 	admission           Position
 	isAdmissionReported bool

@@ -130,6 +130,7 @@ func TestMalformedRaftMessagesAreRefused(t *testing.T) {
 	term, farIndex := h.replicas[1].hardState.Term, uint64(1000)
 	for expectedError, message := range map[string]*raftpb.Message{
 		"term 0 is invalid":     {Type: raftpb.MsgApp.Enum()},
+		"18446744073709551615":  {Type: raftpb.MsgVote.Enum(), Term: new(uint64(1<<64 - 1))},
 		"is not exchanged":      {Type: raftpb.MsgProp.Enum(), Term: &term},
 		"has 0 entries":         {Type: raftpb.MsgReadIndex.Enum()},
 		"context has 1 bytes":   {Type: raftpb.MsgHeartbeatResp.Enum(), Term: &term, Context: []byte{1}},

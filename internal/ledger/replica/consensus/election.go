@@ -37,6 +37,7 @@ func (c *Core) ReportReceiving(from protocol.ReplicaID) {
 		c.markFollowerActive(id)
 	} else if id == c.leader {
 		c.observeLeader(id)
+		c.trustLeader(id)
 		envelope := c.newEnvelope(id)
 		envelope.Body = &replicapb.Envelope_ReceivingTerm{ReceivingTerm: c.hardState.Term}
 		c.send(envelope)
@@ -58,6 +59,9 @@ func (c *Core) markFollowerActive(id uint64) {
 }
 
 func (c *Core) suspectLeader(id uint64) {
+	if id == c.trust.leaderID {
+		c.trust.endTick = 0
+	}
 	if id == c.leader && id != c.id {
 		_ = c.node.ForgetLeader()
 		c.scheduleCampaign(0)
@@ -74,8 +78,10 @@ func (c *Core) observeRole(state *raft.SoftState) {
 	c.leader, c.role = state.Lead, state.RaftState
 	if wasLeading && !c.isLeading() {
 		c.observeLeader(c.id)
+		c.trust.higherTerms = nil
 	}
 	if !wasLeading && c.isLeading() {
+		c.trust = trustState{leaderID: c.id}
 		c.proposals.lastForwarded = map[proposer]uint64{}
 	}
 }
@@ -138,6 +144,7 @@ func (c *Core) tickLeader() {
 	} else if c.GetStatus().IsLeader {
 		c.reconcileMembership()
 	}
+	c.tickReelection()
 }
 
 // transferLeadership passes leadership to the most up-to-date reachable voter, if there is one.
@@ -149,6 +156,7 @@ func (c *Core) transferLeadership() {
 		}
 	})
 	if successor != 0 {
+		c.announceSuccessor(successor)
 		c.node.TransferLeader(successor)
 	}
 }

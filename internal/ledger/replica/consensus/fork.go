@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 )
@@ -12,18 +13,41 @@ import (
 // replica whose read lacks that membership therefore has a quorum of its own, and no delay or clone can look like that.
 
 type forkState struct {
-	// evidence names the membership that a read has lacked; nil before that.
-	evidence  *replicapb.Introduction
+	// evidence has no missing membership until a read has lacked one.
+	evidence  forkEvidence
 	isStopped bool
 }
 
+// forkEvidence names a committed membership. held has the other members' own Introductions of it, which prove it to them.
+type forkEvidence struct {
+	missing *replicapb.Introduction
+	held    []*replicapb.Introduction
+}
+
+// selectEvidence replaces the word of a sender that is not trusted with what this replica itself has signed, if anything.
+func (c *Core) selectEvidence(envelope *replicapb.Envelope, stated *replicapb.Introduction) forkEvidence {
+	held := envelope.HeldIntroductions
+	if c.isTrusted(envelope.From) {
+		return forkEvidence{stated, held}
+	}
+	index := slices.IndexFunc(held, func(introduction *replicapb.Introduction) bool { return introduction.IssuerId == c.id })
+	if index >= 0 && c.isNewerThan(held[index], c.membership.committed) && IsIntroductionSigned(held[index], c.config.Key.Public(), c.config.Network) {
+		return forkEvidence{held[index], held}
+	}
+	return forkEvidence{}
+}
+
+func (c *Core) lacksMembership(evidence forkEvidence) bool {
+	return evidence.missing != nil && c.isNewerThan(evidence.missing, c.membership.committed)
+}
+
 // checkForFork needs no retry, because peers repeat their evidence.
-func (c *Core) checkForFork(evidence *replicapb.Introduction) {
-	if !c.recovery.isRecovered || !c.isNewerThan(evidence, c.membership.committed) {
+func (c *Core) checkForFork(evidence forkEvidence) {
+	if !c.recovery.isRecovered || !c.lacksMembership(evidence) {
 		return
 	}
 	c.Read(func(err error) {
-		if err == nil && c.isNewerThan(evidence, c.membership.committed) {
+		if err == nil && c.lacksMembership(evidence) {
 			c.fork.evidence = evidence
 		}
 	})
@@ -31,16 +55,15 @@ func (c *Core) checkForFork(evidence *replicapb.Introduction) {
 
 // receiveForkEvidence needs no read, for which the fork may have no quorum left: every voter of the fork's membership
 // took part in its admission, so one that has recovered with that membership holds the same log.
-func (c *Core) receiveForkEvidence(evidence *replicapb.ForkEvidence) {
-	own := c.membership.committed
-	if c.recovery.isRecovered && evidence.GetMembershipIndex() == own.Index && c.isNewerThan(evidence.GetMissing(), own) {
-		c.fork.evidence = evidence.GetMissing()
+func (c *Core) receiveForkEvidence(evidence forkEvidence, forkMembershipIndex uint64) {
+	if c.recovery.isRecovered && forkMembershipIndex == c.membership.committed.Index && c.lacksMembership(evidence) {
+		c.fork.evidence = evidence
 	}
 }
 
 // flushFork makes a forked replica ignore every peer for the rest of its run.
 func (c *Core) flushFork() {
-	evidence := c.fork.evidence
+	evidence := c.fork.evidence.missing
 	if evidence == nil || c.fork.isStopped {
 		return
 	}
@@ -60,8 +83,9 @@ func (c *Core) broadcastForkEvidence() {
 		if member.Id != c.id {
 			envelope := c.newEnvelope(member.Id)
 			envelope.Body = &replicapb.Envelope_ForkEvidence{ForkEvidence: &replicapb.ForkEvidence{
-				Missing: c.fork.evidence, MembershipIndex: c.membership.committed.Index,
+				Missing: c.fork.evidence.missing, MembershipIndex: c.membership.committed.Index,
 			}}
+			envelope.HeldIntroductions = c.fork.evidence.held
 			c.send(envelope)
 		}
 	}

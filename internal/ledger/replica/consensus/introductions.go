@@ -6,13 +6,34 @@ import (
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // After the ledger has grown, its first members may be a minority, and so may all lose data. Their disks then list only
 // one another. Each replica therefore gives the others an Introduction, with which they can later prove to it that a
 // newer membership exists.
 
-// issueIntroduction leaves the signature to the driver.
+const introductionDomain identity.Domain = "introduction"
+
+func encodeUnsigned(introduction *replicapb.Introduction) []byte {
+	unsigned := introduction.CloneVT()
+	unsigned.Signature = nil
+	encoded, _ := unsigned.MarshalVT() // The generated encoder has no failure path.
+	return encoded
+}
+
+// SignIntroduction sets the signature of introduction.
+func SignIntroduction(introduction *replicapb.Introduction, issuerKey identity.PrivateKey, network protocol.NetworkID) {
+	introduction.Signature = issuerKey.Sign(introductionDomain, network, encodeUnsigned(introduction))
+}
+
+// IsIntroductionSigned reports whether issuerKey has signed introduction.
+func IsIntroductionSigned(introduction *replicapb.Introduction, issuerKey identity.PublicKey, network protocol.NetworkID) bool {
+	return issuerKey.Verify(introductionDomain, network, encodeUnsigned(introduction), introduction.Signature)
+}
+
+// issueIntroduction leaves the signature, and held_introductions, to the driver.
 func (c *Core) issueIntroduction(id uint64) {
 	membership := c.membership.committed
 	if member := findMember(membership, id); member != nil && id != c.id && c.recovery.isAdmitted {
@@ -37,11 +58,11 @@ func (c *Core) tickIntroductions() {
 }
 
 // Introduce takes an Introduction that this member issued earlier, and that its holder has now presented. The driver
-// has checked the signature.
-func (c *Core) Introduce(introduction *replicapb.Introduction) {
+// has checked the signature. held has those that other members have issued to the holder.
+func (c *Core) Introduce(introduction *replicapb.Introduction, held ...*replicapb.Introduction) {
 	if c.canPropose() {
 		// The leader supplies that membership, or this log is a fork, whose Raft messages must not reach the holder.
-		c.checkForFork(introduction)
+		c.checkForFork(forkEvidence{introduction, held})
 		return
 	}
 	c.membership.introductions[introduction.Member.Id], c.membership.isPeerSetStale = introduction, true

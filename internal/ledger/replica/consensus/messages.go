@@ -12,6 +12,9 @@ import (
 // readContextBytes is the size of the counter that the Raft library attaches to heartbeats.
 const readContextBytes = 8
 
+// maxTerm keeps a campaign from overflowing the term, on which the library panics.
+const maxTerm = 1 << 63
+
 // Step handles an envelope whose From field the transport has authenticated. Any error but ErrDiverged describes
 // a malformed envelope, which is ignored.
 func (c *Core) Step(envelope *replicapb.Envelope) error {
@@ -23,7 +26,7 @@ func (c *Core) Step(envelope *replicapb.Envelope) error {
 	case *replicapb.Envelope_Probe:
 		c.answerProbe(envelope.From, body.Probe)
 	case *replicapb.Envelope_Report:
-		if isForThisIncarnation {
+		if isForThisIncarnation && (!c.recovery.isAdmitted || c.isTrusted(envelope.From)) {
 			return c.recordReport(envelope.From, body.Report)
 		}
 	case *replicapb.Envelope_Forward:
@@ -33,9 +36,13 @@ func (c *Core) Step(envelope *replicapb.Envelope) error {
 			c.markFollowerActive(envelope.From)
 		}
 	case *replicapb.Envelope_Introduction:
-		c.checkForFork(body.Introduction)
+		c.checkForFork(c.selectEvidence(envelope, body.Introduction))
 	case *replicapb.Envelope_ForkEvidence:
-		c.receiveForkEvidence(body.ForkEvidence)
+		c.receiveForkEvidence(c.selectEvidence(envelope, body.ForkEvidence.GetMissing()), body.ForkEvidence.GetMembershipIndex())
+	case *replicapb.Envelope_SuccessorId:
+		if envelope.From == c.trust.leaderID {
+			c.trust.successorID = body.SuccessorId
+		}
 	case *replicapb.Envelope_Raft:
 		if !isForThisIncarnation {
 			c.send(c.newEnvelope(envelope.From))
@@ -54,6 +61,9 @@ func (c *Core) stepRaft(from uint64, encoded []byte) error {
 	if message.GetFrom() != from {
 		return nil // A read request that a former leader passed on. Its origin retries.
 	}
+	if !c.isRaftMessageTrusted(message) {
+		return nil
+	}
 	if err := c.validateRaftMessage(message); err != nil {
 		return fmt.Errorf("%s from replica %d: %w", message.GetType(), from, err)
 	}
@@ -69,6 +79,7 @@ func (c *Core) stepRaft(from uint64, encoded []byte) error {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= c.hardState.Term {
 			c.observeLeader(from)
+			c.trustLeader(from)
 		}
 		if len(message.Entries) > 0 && c.hardState.Commit > c.log.applied.Position.Index+maxApplyLag {
 			return nil
@@ -83,7 +94,7 @@ func (c *Core) stepRaft(from uint64, encoded []byte) error {
 
 // validateRaftMessage refuses what the Raft library would panic on or take for a local message.
 func (c *Core) validateRaftMessage(message *raftpb.Message) error {
-	if (message.GetTerm() == 0) != (message.GetType() == raftpb.MsgReadIndex) {
+	if (message.GetTerm() == 0) != (message.GetType() == raftpb.MsgReadIndex) || message.GetTerm() > maxTerm {
 		return fmt.Errorf("term %d is invalid", message.GetTerm())
 	}
 	switch message.GetType() {
@@ -151,7 +162,8 @@ func ValidateEntries(previous Position, entries []*raftpb.Entry) error {
 func (c *Core) newEnvelope(to uint64) *replicapb.Envelope {
 	return &replicapb.Envelope{
 		From: c.id, To: to, FromIncarnation: c.incarnation, ToIncarnation: c.ensurePeer(to).incarnation,
-		Generation: c.generation, LineageId: c.lineage.GetId(), IsEmpty: c.isEmpty(), MachineVersion: c.config.MachineVersion,
+		Generation: c.generation, ClaimSignature: c.claimSignature,
+		LineageId: c.lineage.GetId(), IsEmpty: c.isEmpty(), MachineVersion: c.config.MachineVersion,
 	}
 }
 

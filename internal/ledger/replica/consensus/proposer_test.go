@@ -2,14 +2,11 @@ package consensus
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func newForward(sender *Core, batch []byte) *replicapb.Envelope {
@@ -72,53 +69,4 @@ func TestLeaderAnswersForABatchWithoutAValidSignature(t *testing.T) {
 	observer.membership.requirements.MachineVersion = signedBatchMachineVersion
 	require.EqualValues(t, 1, findProposer(framing, term))
 	require.Zero(t, findProposer(signed, term+1), "a signature is valid in one term")
-}
-
-func TestOneMembersMessageStopsNoReplica(t *testing.T) {
-	for name, newEnvelope := range map[string]func(*harness) *replicapb.Envelope{
-		"membership": func(h *harness) *replicapb.Envelope {
-			victim := h.replicas[2].Core
-			last, term := victim.log.getLastPosition(), victim.hardState.Term+1
-			change := &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(2)), Context: mustMarshal(copyWithoutMember(victim.membership.committed, 2))}
-			return newRaftEnvelope(h, 3, 2, mustMarshal(&raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), From: new(uint64(3)), Term: &term, LogTerm: &last.Term, Index: &last.Index, Commit: new(last.Index + 1),
-				Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: new(last.Index + 1), Data: mustMarshal(change)}},
-			}))
-		},
-		"fork evidence": func(h *harness) *replicapb.Envelope {
-			envelope := h.replicas[3].newEnvelope(2)
-			envelope.Body = &replicapb.Envelope_ForkEvidence{ForkEvidence: &replicapb.ForkEvidence{
-				MembershipIndex: h.replicas[2].membership.committed.Index, Missing: &replicapb.Introduction{Lineage: h.replicas[2].lineage, MembershipIndex: 1 << 40},
-			}}
-			return envelope
-		},
-	} {
-		h := newHarness(t, 3)
-		require.NoError(t, h.replicas[2].Step(newEnvelope(h)))
-		h.flush(2)
-		var violation error
-		if status := h.replicas[2].GetStatus(); !status.IsVoter || !status.IsRecovered {
-			violation = fmt.Errorf("%s from a follower took another out of consensus", name)
-		}
-		expectedfailure.Require(t, "member-that-breaks-raft-stops-the-ledger", violation, "took another out of consensus")
-	}
-}
-
-func TestOneMembersTermStopsNoLeader(t *testing.T) {
-	h := newHarness(t, 3)
-	response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(3))}
-	h.runTicks(1, matchAmong(1, 2))
-	var outcome *error
-	for range 5 * electionTicks {
-		for id := uint64(1); id <= 2; id++ {
-			response.Term = new(h.replicas[id].hardState.Term + 1)
-			require.NoError(t, h.replicas[id].Step(newRaftEnvelope(h, 3, id, mustMarshal(response))))
-			h.flush(id)
-		}
-		if outcome == nil {
-			outcome = h.propose(1, "a")
-		}
-		h.runTicks(1, matchAmong(1, 2))
-	}
-	expectedfailure.Require(t, "member-that-breaks-raft-stops-the-ledger", *outcome, "unavailable|pending")
 }

@@ -182,6 +182,9 @@ func (c *Core) recordReport(from uint64, report *replicapb.Report) error {
 			return fmt.Errorf("report from replica %d: %w", from, err)
 		}
 	}
+	if term := max(report.Term, report.Admission.GetTerm()); term > maxTerm {
+		return fmt.Errorf("report from replica %d: term %d is invalid", from, term)
+	}
 	if !c.followLineage(report) || !c.mergeClaims(report.Claims...) {
 		return nil
 	}

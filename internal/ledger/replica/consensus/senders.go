@@ -18,9 +18,10 @@ func (c *Core) acceptSender(envelope *replicapb.Envelope) (bool, error) {
 		return false, nil
 	}
 	peer := c.ensurePeer(envelope.From)
-	if _, isRefusal := envelope.Body.(*replicapb.Envelope_Refusal); isRefusal {
-		if envelope.ToIncarnation == c.incarnation && c.mergeClaims(envelope.GetRefusal().GetHigherClaim()) {
-			peer.refusal = envelope.GetRefusal()
+	if body, isRefusal := envelope.Body.(*replicapb.Envelope_Refusal); isRefusal {
+		higher := body.Refusal.GetHigherClaim()
+		if envelope.ToIncarnation == c.incarnation && (c.isTrusted(envelope.From) || c.isOwnClaim(higher)) && c.mergeClaims(higher) {
+			peer.refusal = body.Refusal
 		}
 		return false, nil
 	}
@@ -48,7 +49,7 @@ func (c *Core) findRefusal(peer *peerState, envelope *replicapb.Envelope) *repli
 	case max(envelope.MachineVersion, 1) < required:
 		return &replicapb.Refusal{Reason: &replicapb.Refusal_RequiredMachineVersion{RequiredMachineVersion: required}}
 	case !peer.acceptClaim(envelope):
-		return &replicapb.Refusal{Reason: &replicapb.Refusal_HigherClaim{HigherClaim: peer.claim.encode(envelope.From)}}
+		return &replicapb.Refusal{Reason: &replicapb.Refusal_HigherClaim{HigherClaim: peer.claim.encode(envelope.From, peer.claimSignature)}}
 	}
 	return nil
 }

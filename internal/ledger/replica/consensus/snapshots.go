@@ -147,8 +147,8 @@ func (c *Core) endTransfer(id uint64, status raft.SnapshotStatus) {
 func (c *Core) AcceptsOffer(offer *replicapb.Envelope) bool {
 	isAccepted, _ := c.acceptSender(offer)
 	c.drainRaft()
-	return isAccepted && offer.GetSnapshotTerm() >= max(c.hardState.Term, 1) && offer.ToIncarnation == c.incarnation &&
-		c.recovery.isAdmitted && !c.snapshots.isInstalling
+	return isAccepted && c.isTrusted(offer.From) && offer.GetSnapshotTerm() >= max(c.hardState.Term, 1) && offer.GetSnapshotTerm() <= maxTerm &&
+		offer.ToIncarnation == c.incarnation && c.recovery.isAdmitted && !c.snapshots.isInstalling
 }
 
 // StepSnapshot handles the snapshot that the transfer after offer has given. If it returns false the snapshot is not needed

@@ -111,7 +111,7 @@ func (t *Transport) authenticate(connection *tls.Conn) (*link, error) {
 		return found, nil
 	}
 	if hello, err := t.readHello(bufio.NewReader(connection)); err == nil && hello.Introduction != nil {
-		t.config.OnIntroduction(key, hello.Introduction)
+		t.config.OnIntroduction(key, hello)
 	}
 	return nil, fmt.Errorf("key %s does not belong to a member", key)
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -145,13 +146,31 @@ func (l *link) dial(ctx context.Context, snapshotOffer *replicapb.Envelope) (*tl
 	}
 	hello := &replicapb.Hello{
 		ProtocolVersion: protocolVersion, Network: t.config.Network[:], SnapshotOffer: snapshotOffer,
-		Introduction: t.config.GetIntroduction(l.member.ID),
 	}
+	addIntroductions(hello, t.config.ListIntroductions(), uint64(l.member.ID))
 	if _, err := protodelim.MarshalTo(connection, hello); err != nil {
 		_ = connection.NetConn().Close()
 		return nil, fmt.Errorf("send hello: %w", err)
 	}
 	return connection, nil
+}
+
+// addIntroductions presents the one that acceptorID has issued, and as many others as every release reads, newest first.
+func addIntroductions(hello *replicapb.Hello, held []*replicapb.Introduction, acceptorID uint64) {
+	index := slices.IndexFunc(held, func(introduction *replicapb.Introduction) bool { return introduction.IssuerId == acceptorID })
+	if index < 0 {
+		return
+	}
+	hello.Introduction = held[index]
+	slices.SortFunc(held, func(a, b *replicapb.Introduction) int { return cmp.Compare(b.MembershipIndex, a.MembershipIndex) })
+	for _, other := range held {
+		if other != hello.Introduction {
+			abridged := &replicapb.Introduction{IssuerId: other.IssuerId, MembershipIndex: other.MembershipIndex, Signature: other.Signature}
+			if hello.HeldIntroductions = append(hello.HeldIntroductions, abridged); hello.SizeVT() > maxHelloBytes {
+				hello.HeldIntroductions = hello.HeldIntroductions[:len(hello.HeldIntroductions)-1]
+			}
+		}
+	}
 }
 
 // SendSnapshot runs exchange on a new connection to the recipient of offer, and waits until that has stored the result.

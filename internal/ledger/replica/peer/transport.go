@@ -66,10 +66,10 @@ type Config struct {
 	OnSnapshot func(offer *replicapb.Envelope, stream io.ReadWriter) error
 	// OnDisconnect reports that a peer's connection to this replica has ended.
 	OnDisconnect func(protocol.ReplicaID)
-	// GetIntroduction returns what to present to a peer, or nil.
-	GetIntroduction func(protocol.ReplicaID) *replicapb.Introduction
-	// OnIntroduction receives, unchecked, what the holder of a key that is no peer's has presented.
-	OnIntroduction func(identity.PublicKey, *replicapb.Introduction)
+	// ListIntroductions returns those that the peers have issued to this replica.
+	ListIntroductions func() []*replicapb.Introduction
+	// OnIntroduction receives, unchecked, a Hello with an introduction from the holder of a key that is no peer's.
+	OnIntroduction func(identity.PublicKey, *replicapb.Hello)
 }
 
 // Transport is one replica's connections. Its methods are safe for concurrent use.

@@ -48,12 +48,12 @@ func startPeer(t *testing.T, id protocol.ReplicaID) *testPeer {
 	}
 	p.Transport, err = New(Config{
 		ID: id, Key: newKey(id), Network: testNetwork, Listener: listener, Logger: slog.New(slog.DiscardHandler),
-		DroppedEnvelopes: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "dropped"}, []string{"reason"}),
-		OnEnvelope:       func(envelope *replicapb.Envelope) { p.envelopes <- envelope },
-		OnDisconnect:     func(id protocol.ReplicaID) { p.disconnects <- id },
-		OnReceiving:      func(protocol.ReplicaID) {},
-		GetIntroduction:  func(protocol.ReplicaID) *replicapb.Introduction { return nil },
-		OnIntroduction:   func(identity.PublicKey, *replicapb.Introduction) {},
+		DroppedEnvelopes:  prometheus.NewCounterVec(prometheus.CounterOpts{Name: "dropped"}, []string{"reason"}),
+		OnEnvelope:        func(envelope *replicapb.Envelope) { p.envelopes <- envelope },
+		OnDisconnect:      func(id protocol.ReplicaID) { p.disconnects <- id },
+		OnReceiving:       func(protocol.ReplicaID) {},
+		ListIntroductions: func() []*replicapb.Introduction { return nil },
+		OnIntroduction:    func(identity.PublicKey, *replicapb.Hello) {},
 		OnSnapshot: func(offer *replicapb.Envelope, source io.ReadWriter) error {
 			content := make([]byte, offer.GetSnapshotTerm())
 			_, err := io.ReadFull(source, content)
@@ -80,6 +80,22 @@ func requireDelivery(t *testing.T, from, to *testPeer) {
 		from.Send(&replicapb.Envelope{From: uint64(from.member.ID), To: uint64(to.member.ID)})
 		return len(to.envelopes) > 0
 	}, waitTimeout, 10*time.Millisecond)
+}
+
+func TestHelloWithManyIntroductionsStaysReadable(t *testing.T) {
+	var held []*replicapb.Introduction
+	for id := range uint64(40) {
+		held = append(held, &replicapb.Introduction{
+			IssuerId: id + 1, MembershipIndex: id, Member: &replicapb.Member{Id: 41, Key: make([]byte, 32), Address: "127.0.0.1:7002"}, Signature: make([]byte, 64),
+		})
+	}
+	hello := &replicapb.Hello{Network: make([]byte, 32)}
+	addIntroductions(hello, held, 38)
+	require.LessOrEqual(t, hello.SizeVT(), maxHelloBytes)
+	require.EqualValues(t, 38, hello.Introduction.IssuerId)
+	for index, expectedID := range []uint64{40, 39, 37, 36, 35, 34} {
+		require.Equal(t, expectedID, hello.HeldIntroductions[index].IssuerId)
+	}
 }
 
 func TestEnvelopesSnapshotsAndDisconnectsArrive(t *testing.T) {

@@ -263,10 +263,12 @@ func (x *Lineage) GetStartedAtMs() int64 {
 
 // Claim names the process that acts for a member. Of two claims, the higher generation and then incarnation wins.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MemberId    uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The member's signature of the other fields. Rules 4.
+	Signature     []byte `protobuf:"bytes,110,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *Claim) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Claim) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 // Introduction is a replica's signed statement that another one is a member. The holder presents it to the issuer,
@@ -410,9 +419,11 @@ type Hello struct {
 	// If set, a transfer follows. Otherwise a sequence of Envelopes follows.
 	SnapshotOffer *Envelope `protobuf:"bytes,3,opt,name=snapshot_offer,json=snapshotOffer,proto3" json:"snapshot_offer,omitempty"`
 	// The newest one that the acceptor has issued to the dialer.
-	Introduction  *Introduction `protobuf:"bytes,4,opt,name=introduction,proto3" json:"introduction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Introduction *Introduction `protobuf:"bytes,4,opt,name=introduction,proto3" json:"introduction,omitempty"`
+	// The others that the dialer holds and that fit, without the member and the lineage, which are those of introduction. Rules 4.
+	HeldIntroductions []*Introduction `protobuf:"bytes,110,rep,name=held_introductions,json=heldIntroductions,proto3" json:"held_introductions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -473,6 +484,13 @@ func (x *Hello) GetIntroduction() *Introduction {
 	return nil
 }
 
+func (x *Hello) GetHeldIntroductions() []*Introduction {
+	if x != nil {
+		return x.HeldIntroductions
+	}
+	return nil
+}
+
 // Envelope is one message between replicas. An incarnation is a random number that identifies one start of a
 // replica. An Envelope without a body only announces from_incarnation.
 type Envelope struct {
@@ -495,6 +513,7 @@ type Envelope struct {
 	//	*Envelope_ForkEvidence
 	//	*Envelope_StateDigest
 	//	*Envelope_StateAttestation
+	//	*Envelope_SuccessorId
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With from_incarnation, the sender's Claim. It is 0 from a release without claims.
 	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -505,9 +524,14 @@ type Envelope struct {
 	MachineVersion uint32 `protobuf:"varint,14,opt,name=machine_version,json=machineVersion,proto3" json:"machine_version,omitempty"`
 	// With snapshot_term: the recipient writes the StateDigest of the records that it has, and TransferSteps follow instead
 	// of a snapshot file. Only a recipient with machine version 4 or later gets it.
-	SendsRecords  bool `protobuf:"varint,110,opt,name=sends_records,json=sendsRecords,proto3" json:"sends_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendsRecords bool `protobuf:"varint,110,opt,name=sends_records,json=sendsRecords,proto3" json:"sends_records,omitempty"`
+	// The signature of the sender's Claim. Rules 4.
+	ClaimSignature []byte `protobuf:"bytes,113,opt,name=claim_signature,json=claimSignature,proto3" json:"claim_signature,omitempty"`
+	// With introduction or fork_evidence: those that the members have issued to the sender, or to the holder that has
+	// shown it the fork. The recipient's own one proves to it a membership that it has lost. Rules 4.
+	HeldIntroductions []*Introduction `protobuf:"bytes,114,rep,name=held_introductions,json=heldIntroductions,proto3" json:"held_introductions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -683,6 +707,15 @@ func (x *Envelope) GetStateAttestation() []byte {
 	return nil
 }
 
+func (x *Envelope) GetSuccessorId() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_SuccessorId); ok {
+			return x.SuccessorId
+		}
+	}
+	return 0
+}
+
 func (x *Envelope) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -716,6 +749,20 @@ func (x *Envelope) GetSendsRecords() bool {
 		return x.SendsRecords
 	}
 	return false
+}
+
+func (x *Envelope) GetClaimSignature() []byte {
+	if x != nil {
+		return x.ClaimSignature
+	}
+	return nil
+}
+
+func (x *Envelope) GetHeldIntroductions() []*Introduction {
+	if x != nil {
+		return x.HeldIntroductions
+	}
+	return nil
 }
 
 type isEnvelope_Body interface {
@@ -775,6 +822,11 @@ type Envelope_StateAttestation struct {
 	StateAttestation []byte `protobuf:"bytes,111,opt,name=state_attestation,json=stateAttestation,proto3,oneof"`
 }
 
+type Envelope_SuccessorId struct {
+	// The sender leads, and is transferring the leadership to this member. Rules 4.
+	SuccessorId uint64 `protobuf:"varint,112,opt,name=successor_id,json=successorId,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Probe) isEnvelope_Body() {}
@@ -798,6 +850,8 @@ func (*Envelope_ForkEvidence) isEnvelope_Body() {}
 func (*Envelope_StateDigest) isEnvelope_Body() {}
 
 func (*Envelope_StateAttestation) isEnvelope_Body() {}
+
+func (*Envelope_SuccessorId) isEnvelope_Body() {}
 
 // TransferStep precedes the frames of the records up to end.
 type TransferStep struct {
@@ -1571,24 +1625,26 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
-	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"f\n" +
+	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"\x84\x01\n" +
 	"\x05Claim\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xe5\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1c\n" +
+	"\tsignature\x18n \x01(\fR\tsignature\"\xe5\x01\n" +
 	"\fIntroduction\x12\x1b\n" +
 	"\tissuer_id\x18\x01 \x01(\x04R\bissuerId\x125\n" +
 	"\x06member\x18\x02 \x01(\v2\x1d.streamjury.replica.v1.MemberR\x06member\x128\n" +
 	"\alineage\x18\x03 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x12)\n" +
 	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xdd\x01\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xb1\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12F\n" +
 	"\x0esnapshot_offer\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.EnvelopeR\rsnapshotOffer\x12G\n" +
-	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\xa6\a\n" +
+	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\x12R\n" +
+	"\x12held_introductions\x18n \x03(\v2#.streamjury.replica.v1.IntroductionR\x11heldIntroductions\"\xc8\b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12)\n" +
@@ -1606,7 +1662,8 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x0ereceiving_term\x18\x11 \x01(\x04H\x00R\rreceivingTerm\x12J\n" +
 	"\rfork_evidence\x18\x12 \x01(\v2#.streamjury.replica.v1.ForkEvidenceH\x00R\fforkEvidence\x12G\n" +
 	"\fstate_digest\x18\x13 \x01(\v2\".streamjury.replica.v1.StateDigestH\x00R\vstateDigest\x12-\n" +
-	"\x11state_attestation\x18o \x01(\fH\x00R\x10stateAttestation\x12\x1e\n" +
+	"\x11state_attestation\x18o \x01(\fH\x00R\x10stateAttestation\x12#\n" +
+	"\fsuccessor_id\x18p \x01(\x04H\x00R\vsuccessorId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
@@ -1614,7 +1671,9 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"lineage_id\x18\f \x01(\x06R\tlineageId\x12\x19\n" +
 	"\bis_empty\x18\r \x01(\bR\aisEmpty\x12'\n" +
 	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersion\x12#\n" +
-	"\rsends_records\x18n \x01(\bR\fsendsRecordsB\x06\n" +
+	"\rsends_records\x18n \x01(\bR\fsendsRecords\x12'\n" +
+	"\x0fclaim_signature\x18q \x01(\fR\x0eclaimSignature\x12R\n" +
+	"\x12held_introductions\x18r \x03(\v2#.streamjury.replica.v1.IntroductionR\x11heldIntroductionsB\x06\n" +
 	"\x04body\"\xcb\x02\n" +
 	"\fTransferStep\x124\n" +
 	"\x03end\x18\x01 \x01(\v2\".streamjury.replica.v1.StateDigestR\x03end\x12;\n" +
@@ -1714,37 +1773,39 @@ var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	3,  // 2: streamjury.replica.v1.Introduction.lineage:type_name -> streamjury.replica.v1.Lineage
 	7,  // 3: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
 	5,  // 4: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
-	12, // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
-	13, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
-	14, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
-	5,  // 8: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
-	11, // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
-	9,  // 10: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.ForkEvidence
-	10, // 11: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
-	10, // 12: streamjury.replica.v1.TransferStep.end:type_name -> streamjury.replica.v1.StateDigest
-	0,  // 13: streamjury.replica.v1.TransferStep.position:type_name -> streamjury.replica.v1.Position
-	1,  // 14: streamjury.replica.v1.TransferStep.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 15: streamjury.replica.v1.TransferStep.lineage:type_name -> streamjury.replica.v1.Lineage
-	5,  // 16: streamjury.replica.v1.ForkEvidence.missing:type_name -> streamjury.replica.v1.Introduction
-	3,  // 17: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 18: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
-	0,  // 19: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
-	1,  // 20: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
-	1,  // 21: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
-	0,  // 22: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
-	0,  // 23: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
-	3,  // 24: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 25: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
-	5,  // 26: streamjury.replica.v1.Report.recorded_membership:type_name -> streamjury.replica.v1.Introduction
-	0,  // 27: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 28: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 29: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
-	17, // 30: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 5: streamjury.replica.v1.Hello.held_introductions:type_name -> streamjury.replica.v1.Introduction
+	12, // 6: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
+	13, // 7: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
+	14, // 8: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
+	5,  // 9: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
+	11, // 10: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
+	9,  // 11: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.ForkEvidence
+	10, // 12: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
+	5,  // 13: streamjury.replica.v1.Envelope.held_introductions:type_name -> streamjury.replica.v1.Introduction
+	10, // 14: streamjury.replica.v1.TransferStep.end:type_name -> streamjury.replica.v1.StateDigest
+	0,  // 15: streamjury.replica.v1.TransferStep.position:type_name -> streamjury.replica.v1.Position
+	1,  // 16: streamjury.replica.v1.TransferStep.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 17: streamjury.replica.v1.TransferStep.lineage:type_name -> streamjury.replica.v1.Lineage
+	5,  // 18: streamjury.replica.v1.ForkEvidence.missing:type_name -> streamjury.replica.v1.Introduction
+	3,  // 19: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 20: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
+	0,  // 21: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
+	1,  // 22: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
+	1,  // 23: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
+	0,  // 24: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
+	0,  // 25: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
+	3,  // 26: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 27: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
+	5,  // 28: streamjury.replica.v1.Report.recorded_membership:type_name -> streamjury.replica.v1.Introduction
+	0,  // 29: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 30: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 31: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	17, // 32: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }
@@ -1765,6 +1826,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 		(*Envelope_ForkEvidence)(nil),
 		(*Envelope_StateDigest)(nil),
 		(*Envelope_StateAttestation)(nil),
+		(*Envelope_SuccessorId)(nil),
 	}
 	file_streamjury_replica_v1_replica_proto_msgTypes[11].OneofWrappers = []any{
 		(*Refusal_OtherLineage)(nil),

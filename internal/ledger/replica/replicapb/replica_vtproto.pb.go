@@ -113,6 +113,11 @@ func (m *Claim) CloneVT() *Claim {
 	r.MemberId = m.MemberId
 	r.Generation = m.Generation
 	r.Incarnation = m.Incarnation
+	if rhs := m.Signature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Signature = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -162,6 +167,13 @@ func (m *Hello) CloneVT() *Hello {
 		copy(tmpBytes, rhs)
 		r.Network = tmpBytes
 	}
+	if rhs := m.HeldIntroductions; rhs != nil {
+		tmpContainer := make([]*Introduction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HeldIntroductions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -189,6 +201,18 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.SendsRecords = m.SendsRecords
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
+	}
+	if rhs := m.ClaimSignature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ClaimSignature = tmpBytes
+	}
+	if rhs := m.HeldIntroductions; rhs != nil {
+		tmpContainer := make([]*Introduction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HeldIntroductions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -318,6 +342,15 @@ func (m *Envelope_StateAttestation) CloneVT() isEnvelope_Body {
 		copy(tmpBytes, rhs)
 		r.StateAttestation = tmpBytes
 	}
+	return r
+}
+
+func (m *Envelope_SuccessorId) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_SuccessorId)(nil)
+	}
+	r := new(Envelope_SuccessorId)
+	r.SuccessorId = m.SuccessorId
 	return r
 }
 
@@ -707,6 +740,9 @@ func (this *Claim) EqualVT(that *Claim) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
+	if string(this.Signature) != string(that.Signature) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -766,6 +802,23 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if !this.Introduction.EqualVT(that.Introduction) {
 		return false
 	}
+	if len(this.HeldIntroductions) != len(that.HeldIntroductions) {
+		return false
+	}
+	for i, vx := range this.HeldIntroductions {
+		vy := that.HeldIntroductions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Introduction{}
+			}
+			if q == nil {
+				q = &Introduction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -818,6 +871,26 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	}
 	if this.SendsRecords != that.SendsRecords {
 		return false
+	}
+	if string(this.ClaimSignature) != string(that.ClaimSignature) {
+		return false
+	}
+	if len(this.HeldIntroductions) != len(that.HeldIntroductions) {
+		return false
+	}
+	for i, vx := range this.HeldIntroductions {
+		vy := that.HeldIntroductions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Introduction{}
+			}
+			if q == nil {
+				q = &Introduction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1084,6 +1157,23 @@ func (this *Envelope_StateAttestation) EqualVT(thatIface isEnvelope_Body) bool {
 		return false
 	}
 	if string(this.StateAttestation) != string(that.StateAttestation) {
+		return false
+	}
+	return true
+}
+
+func (this *Envelope_SuccessorId) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_SuccessorId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SuccessorId != that.SuccessorId {
 		return false
 	}
 	return true
@@ -1704,6 +1794,15 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Signature) > 0 {
+		i -= len(m.Signature)
+		copy(dAtA[i:], m.Signature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Signature)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Incarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
@@ -1823,6 +1922,20 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeldIntroductions) > 0 {
+		for iNdEx := len(m.HeldIntroductions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldIntroductions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Introduction != nil {
 		size, err := m.Introduction.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1896,6 +2009,29 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.HeldIntroductions) > 0 {
+		for iNdEx := len(m.HeldIntroductions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldIntroductions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if len(m.ClaimSignature) > 0 {
+		i -= len(m.ClaimSignature)
+		copy(dAtA[i:], m.ClaimSignature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClaimSignature)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.SendsRecords {
 		i--
@@ -2167,6 +2303,20 @@ func (m *Envelope_StateAttestation) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	dAtA[i] = 0x6
 	i--
 	dAtA[i] = 0xfa
+	return len(dAtA) - i, nil
+}
+func (m *Envelope_SuccessorId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_SuccessorId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuccessorId))
+	i--
+	dAtA[i] = 0x7
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *TransferStep) MarshalVT() (dAtA []byte, err error) {
@@ -2956,6 +3106,10 @@ func (m *Claim) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 9
 	}
+	l = len(m.Signature)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3009,6 +3163,12 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.Introduction.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.HeldIntroductions) > 0 {
+		for _, e := range m.HeldIntroductions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3048,6 +3208,16 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.SendsRecords {
 		n += 3
+	}
+	l = len(m.ClaimSignature)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.HeldIntroductions) > 0 {
+		for _, e := range m.HeldIntroductions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3183,6 +3353,15 @@ func (m *Envelope_StateAttestation) SizeVT() (n int) {
 	_ = l
 	l = len(m.StateAttestation)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Envelope_SuccessorId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SuccessorId))
 	return n
 }
 func (m *TransferStep) SizeVT() (n int) {
@@ -3999,6 +4178,40 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signature = append(m.Signature[:0], dAtA[iNdEx:postIndex]...)
+			if m.Signature == nil {
+				m.Signature = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4367,6 +4580,40 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				m.Introduction = &Introduction{}
 			}
 			if err := m.Introduction.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldIntroductions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldIntroductions = append(m.HeldIntroductions, &Introduction{})
+			if err := m.HeldIntroductions[len(m.HeldIntroductions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4992,6 +5239,94 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			v := make([]byte, postIndex-iNdEx)
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Body = &Envelope_StateAttestation{StateAttestation: v}
+			iNdEx = postIndex
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Envelope_SuccessorId{SuccessorId: v}
+		case 113:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClaimSignature = append(m.ClaimSignature[:0], dAtA[iNdEx:postIndex]...)
+			if m.ClaimSignature == nil {
+				m.ClaimSignature = []byte{}
+			}
+			iNdEx = postIndex
+		case 114:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldIntroductions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldIntroductions = append(m.HeldIntroductions, &Introduction{})
+			if err := m.HeldIntroductions[len(m.HeldIntroductions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -65,9 +65,11 @@ type Rules interface {
 // MeasureService stores in holderMs, by position, the time that a settlement pays each present holder at the present price.
 // holderRows has 1 plus each holder's index in IterateRelays, or 0 for a vacant position.
 // It completes the stream's ended_periods, reported_service_ms and carried_service_ms with all other time.
-type MeasureService func(charged *statepb.StreamState, holderRows []int32, holderMs []int64)
+// Calls may be concurrent. The caller runs each updateRelays that is not nil, one at a time, in the order of the streams.
+type MeasureService func(charged *statepb.StreamState, holderRows []int32, holderMs []int64) (updateRelays func())
 
 // OpenTenure is time for which a relay held a position, and that the rules before an activation have not paid but still could.
+// With a StreamID of 0 it is undecided time of the relay itself, which may have held no position.
 type OpenTenure struct {
 	StreamID, RelayID uint32
 	Times             timeset.Set
@@ -86,6 +88,9 @@ type Ledger interface {
 	IterateRelays() iter.Seq[*statepb.RelayState]
 	IterateStreams() iter.Seq[*statepb.StreamState]
 	IteratePositions(r *statepb.RelayState) iter.Seq2[*statepb.StreamState, int]
+	// VisitRelays calls visit concurrently, with each relay and its index in IterateRelays. It may modify only that relay.
+	VisitRelays(visit func(index int, r *statepb.RelayState))
+	CountRelays() int
 
 	// CountRounds returns the number of rounds that last at least durationMs.
 	CountRounds(durationMs int64) uint64

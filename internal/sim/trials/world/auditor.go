@@ -39,10 +39,14 @@ func (w *world) newAuditConfig(self protocol.RelayID) audit.Config {
 	return audit.Config{EpochLength: w.epochLength, Self: self, Random: w.newRandom()}
 }
 
+func (w *world) newSentinel() *auditor {
+	return w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel)
+}
+
 func (w *world) startAuditors() {
 	// The sponsor lists enough sentinels for every shard.
 	for w.scenario.Sponsors.Sentinel && len(w.sentinels) < auditnode.CountShards(w.scenario.Relays.Count, w.scenario.Relays.Count) {
-		w.sentinels = append(w.sentinels, w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel))
+		w.sentinels = append(w.sentinels, w.newSentinel())
 	}
 	for _, member := range w.relaysByID[1:] {
 		w.startRelayAuditors(member)
@@ -85,12 +89,11 @@ func (w *world) updateAuditors(tick int) {
 		w.unchargedReceiptCount = 0
 		w.submitAuditTransaction(w.sponsorKey, SpenderWithholding, transaction.NewBody(charge))
 	}
-	watched := audit.NetworkUpdated{Status: w.ledger.GetStatus()}
+	status := w.ledger.GetStatus()
 	for _, member := range w.relaysByID[1:] {
 		deliveries := uint64(member.getLoad().deliveriesPerEpoch)
-		own := audit.NetworkUpdated{Status: watched.Status, UnwatchedDeliveries: deliveries}
+		own := audit.NetworkUpdated{Status: status, UnwatchedDeliveries: deliveries}
 		if len(w.sentinels) > 0 && len(member.positions) > 0 {
-			watched.Positions = append(watched.Positions, audit.Position{Relay: member.id})
 			own.WatchedDeliveries, own.UnwatchedDeliveries = deliveries, 0
 		}
 		if member.peer != nil && (tick == 1 || (tick+int(member.id))%(traffic.TicksPerEpoch/4) == 0) {
@@ -104,11 +107,18 @@ func (w *world) updateAuditors(tick int) {
 		}
 	}
 	for _, sentinel := range w.sentinels {
-		w.stepAuditor(sentinel, audit.NetworkUpdated{
-			Status:    watched.Status,
-			Positions: slices.DeleteFunc(slices.Clone(watched.Positions), func(listed audit.Position) bool { return w.getSentinel(listed.Relay) != sentinel }),
-		})
+		w.updateSentinel(sentinel)
 	}
+}
+
+func (w *world) updateSentinel(sentinel *auditor) {
+	update := audit.NetworkUpdated{Status: w.ledger.GetStatus()}
+	for _, member := range w.relaysByID[1:] {
+		if len(member.positions) > 0 && w.getSentinel(member.id) == sentinel {
+			update.Positions = append(update.Positions, audit.Position{Relay: member.id})
+		}
+	}
+	w.stepAuditor(sentinel, update)
 }
 
 func (w *world) getSentinel(id protocol.RelayID) *auditor {

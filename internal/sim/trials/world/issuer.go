@@ -24,9 +24,13 @@ import (
 const (
 	// A counter with more than maxEveryTickCount subscriptions runs only every traffic.ReadTicks, or it would triple a run's time.
 	maxEveryTickCount = 100_000
+	// The audiences grow in joinPassCount equal steps.
+	joinPassCount = 4
+	// subscribersPerIssuer is the sizing of docs/full-scale.md.
+	subscribersPerIssuer = 200_000
 )
 
-// issuer connects the cores of the sponsor's one issuer, as package issuer does on a real network.
+// issuer connects the cores of the sponsor's counter, as package issuer does on a real network.
 type issuer struct {
 	serviceKey identity.PublicKey
 	planner    *granting.Planner
@@ -60,6 +64,8 @@ func (h *holder) getTicket(of *stream) *apiv1.Ticket {
 	}
 }
 
+func (w *world) countIssuers() int { return max(1, w.scenario.Subscribers.Count/subscribersPerIssuer) }
+
 func (w *world) createIssuer() {
 	serviceKey := identity.NewKeyFromSeed(deriveKey("service", int(w.seed)))
 	counter := audience.NewCounter(audience.Limits{
@@ -72,20 +78,22 @@ func (w *world) createIssuer() {
 	}
 }
 
-// joinAudiences lets the issuer place every regular subscriber. Their first rights come from a partial audience, so each is due for renewal.
+// joinAudiences lets the issuer place every regular subscriber. As on real processes, all streams fill at once and before any rate
+// is reported, so the rights of the first leases are those of a small and idle audience.
 func (w *world) joinAudiences() {
 	w.issuer.counter.SetCounting(true, w.getTimestamp())
 	w.readTraffic()
-	for index := range w.streams {
-		joined := &w.streams[index]
-		for range joined.SubscriberCount {
-			added := w.newHolder(w.random.Float64() < w.scenario.Subscribers.BilledFraction)
-			w.planGrant(joined, &added, nil)
-			held := &joined.positions[protocol.GetPrimaryPosition(added.slot, len(joined.positions))]
-			added.renewAt = 0
-			held.holders = append(held.holders, added)
+	for pass := range joinPassCount {
+		for index := range w.streams {
+			joined := &w.streams[index]
+			for range (joined.SubscriberCount + (pass+index)%joinPassCount) / joinPassCount {
+				added := w.newHolder(w.random.Float64() < w.scenario.Subscribers.BilledFraction)
+				w.planGrant(joined, &added, nil)
+				held := &joined.positions[protocol.GetPrimaryPosition(added.slot, len(joined.positions))]
+				held.holders = append(held.holders, added)
+			}
+			w.sendEvents()
 		}
-		w.sendEvents()
 	}
 }
 
@@ -105,9 +113,7 @@ func (w *world) joinPosition(held *position, isBilled bool) holder {
 		w.issuer.holderCount++
 	}
 	w.sendEvents(uint32(held.stream.id))
-	if w.planGrant(held.stream, &added, nil); w.now == time.Duration(w.traffic.firstSecond)*time.Second { // As in joinAudiences.
-		added.renewAt = 0
-	}
+	w.planGrant(held.stream, &added, nil)
 	return added
 }
 
@@ -201,8 +207,12 @@ func (w *world) sendWithholdingReceipt(held *position, sender *holder, loss tick
 	if receipt == nil {
 		return
 	}
-	w.countAudit(SpenderWithholding, 2, receiptSize)
-	w.unchargedReceiptCount++
+	callCount := 1
+	if w.random.IntN(w.countIssuers()) > 0 { // Another issuer passes it on to the counter.
+		callCount++
+	}
+	w.countAudit(SpenderWithholding, 2*callCount, float64(callCount*receiptSize))
+	w.unchargedReceiptCount += uint64(callCount)
 	receipt.Ticket, receipt.RelayId, receipt.Epoch, receipt.DurationMs = sender.getTicket(held.stream), uint32(relay), uint64(epochIndex+1), duration.Milliseconds()
 	if len(w.issuer.events) > 0 {
 		w.sendEvents()

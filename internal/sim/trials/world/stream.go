@@ -38,6 +38,8 @@ type stream struct {
 	// rateRatio is the message rate in the second that ends at rateRatioEnd, divided by the mean rate.
 	rateRatio    float64
 	rateRatioEnd time.Duration
+	// publisherDownUntil is the end of the publisher's last restart.
+	publisherDownUntil time.Duration
 }
 
 type position struct {
@@ -59,7 +61,7 @@ func (w *world) createStreams() {
 	for index := range w.streams {
 		planned, created := &w.traffic.streams[index], &w.streams[index]
 		*created = stream{
-			Stream: planned, id: protocol.StreamID(index + 1), positions: make([]position, planned.RelayCount), rateRatioEnd: -workload.Never,
+			Stream: planned, id: protocol.StreamID(index + 1), positions: make([]position, planned.RelayCount), rateRatioEnd: -workload.Never, publisherDownUntil: -workload.Never,
 			subscriberCount: float64(planned.SubscriberCount), messageSize: getMeanSize(planned.Tier),
 			scope: protocol.NewStreamScope(w.ledger.GetNetworkID(), sponsorID, protocol.StreamID(index+1), planned.GetName()),
 			latest: wire.Header{
@@ -101,7 +103,7 @@ func (w *world) startTrafficReports() {
 			reported := &w.streams[index]
 			oldestCount := &reported.countsByTick[tick%traffic.TicksPerEpoch]
 			rate := (reported.messageCount - *oldestCount) * traffic.TicksPerEpoch / uint64(min(tick, traffic.TicksPerEpoch))
-			if *oldestCount = reported.messageCount; traffic.IsReportDue(tick, reported.reportedRate, rate) && !w.isPublisherInMinority(reported) {
+			if *oldestCount = reported.messageCount; traffic.IsReportDue(tick, reported.reportedRate, rate) && !w.isPublisherInMinority(reported) && w.now >= reported.publisherDownUntil {
 				site := w.getSite(int(reported.id))
 				reported.reportedRate, dueBySite[site] = rate, append(dueBySite[site], reported)
 			}
@@ -195,6 +197,9 @@ func (w *world) drawLossGap() float64 { return w.random.ExpFloat64() / w.scenari
 // publishFrame delivers a batch, or a heartbeat if messageCount is 0. Of the deliveries of relays without a policy it
 // simulates only the lost ones.
 func (w *world) publishFrame(published *stream, messageCount int) {
+	if w.now < published.publisherDownUntil {
+		return
+	}
 	if messageCount > 0 && w.now >= 0 {
 		second, receiverCount := &w.result.Seconds[w.now/time.Second], w.countReceivers(published)
 		second.Deliveries += receiverCount * float64(messageCount)

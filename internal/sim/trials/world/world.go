@@ -3,7 +3,8 @@
 // Production code makes the decisions: the ledger state with its court, draw and settlement; the audit cores; the link
 // classifier inside each sample; the issuer's planner, counter and claims; and the subscribers' policy for reports and receipts. Package adversary makes the
 // attackers' decisions. This package models what lies between them: replication is a fixed delay, the beacon is a seeded
-// hash, and relays and a subscriber's failover are reduced to their effect on single frames.
+// hash, and relays and a subscriber's failover are reduced to their effect on single frames. Every WebSocket
+// URL is ws://, as on several real machines, so a skip on it counts only as a path fault.
 package world
 
 import (
@@ -101,6 +102,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	w.startCartel()
 	w.startIssuer()
 	w.startAuditors()
+	w.schedulePublisherRestarts()
+	w.scheduleSponsorRestarts()
 	w.startReceipts()
 	w.batchesUntilLoss = w.drawLossGap()
 	for index, frames := range w.traffic.seconds[:len(w.result.Seconds)-w.traffic.firstSecond] {

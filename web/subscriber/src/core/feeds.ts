@@ -1,10 +1,11 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantPast, type Duration, getBackoff, getRetentionTime, second, type Time } from "../time.js";
 import { getLower, type Sequence } from "../wire/sequence.js";
+import { getCongestedTimeout } from "./congestion.js";
 import { hasDetachedBacklog } from "./detached_backlog.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
-import { type Link, minResponseTimeout } from "./link.js";
+import { type Link, minResponseTimeout, pingIntervalFactor } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { closeLink, demoteBackup, ensureLink, isOverdue, type LinkedRelay, type RelayState } from "./relays.js";
 import { repairTimeout } from "./repair.js";
@@ -28,6 +29,8 @@ export class FeedState {
   /** Keeps the backup live after the primary has recovered. */
   liveUntil = distantPast;
   backupFailingSince: Time | undefined;
+  /** The least time for which the failing backup is kept. */
+  stallDelay: Duration = 0;
   /** The live backup is due for replacement, but has the only feed of a backlog. */
   needsSuccessor = false;
   /** Counts consecutive live backups that did not help. */
@@ -113,9 +116,9 @@ function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
   return primary.isFailing || backup.isOnTime || primary.sampledDelay > backup.sampledDelay + lateDelayFactor * core.timing.deadline;
 }
 
-/** Closes a link that may have a backlog in flight, which a SetMode would not stop. */
+/** Closes a dial that no repair needs, and a link that may have a backlog in flight, which a SetMode would not stop. */
 function stopFeed(core: Core, relay: LinkedRelay): void {
-  if (relay.link.isOnTime || core.primary.link?.isCurrent) setMode(core, relay, { start: Start.REPAIR_ONLY });
+  if ((relay.isOpen || relay.repair.requests.length > 0) && (relay.link.isOnTime || core.primary.link?.isCurrent)) setMode(core, relay, { start: Start.REPAIR_ONLY });
   else retireBackup(core, relay);
 }
 
@@ -184,10 +187,10 @@ function rotateFailingBackup(core: Core): void {
     if (backup?.link.isCurrent) feeds.rotationCount = feeds.failedBackupCount = 0;
     return;
   }
-  feeds.backupFailingSince ??= core.now;
+  if (feeds.backupFailingSince === undefined) [feeds.backupFailingSince, feeds.stallDelay] = [core.now, drawStallDelay(core, backup)];
   const isLate = backup.link.fault === Fault.Late;
   const rotationDelay = feeds.failedBackupCount < relays.length - 2 ? firstRotationDelay : getRotationDelay(core, feeds.rotationCount);
-  const delay = isLate ? getLateDelay(core) : rotationDelay;
+  const delay = Math.max(isLate ? getLateDelay(core) : rotationDelay, feeds.stallDelay, getCongestedTimeout(core));
   // A second late feed only adds load to a path that may be congested.
   const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
   const isRotationDue = relays.length > 2 && (feeds.needsSuccessor || core.pollDeadline(feeds.backupFailingSince + delay));
@@ -202,6 +205,16 @@ function rotateFailingBackup(core: Core): void {
     demoteBackup(core, backup);
     retireBackup(core, backup);
   }
+}
+
+/**
+ * Is 0 unless the primary and backup both declare a stall. The likely cause is then the publisher, whose whole audience searches
+ * at once, so each further relay waits for a few of the stream's batches. One that lies would gain more by silence.
+ */
+function drawStallDelay(core: Core, backup: LinkedRelay): Duration {
+  const primary = core.primary.link;
+  if (primary?.fault !== Fault.Stall || backup.link.fault !== Fault.Stall) return 0;
+  return Math.trunc(core.addJitter(Math.min(pingIntervalFactor * primary.meanInterval, core.timing.deadline)));
 }
 
 /** Puts a successor that has not taken over behind the other backups, so that the next attempt tries another. */

@@ -12,9 +12,9 @@ export const defaultConnectTimeout = 5 * second;
 /** Exceeds a handshake between continents. A link adds the duration of its own handshake. */
 export const minResponseTimeout = 500 * millisecond;
 /** The length of a handshake: TCP, TLS and Subscribe. */
-const handshakeRoundTrips = 3;
+export const handshakeRoundTrips = 3;
 // A link pings after a silence of pingIntervalFactor mean batch intervals, and at least minPingDelay.
-const pingIntervalFactor = 4;
+export const pingIntervalFactor = 4;
 const minPingDelay = second;
 // A feed is catching up while its delay falls by 1/catchUpDivisor of the time, over at least catchUpInterval.
 const catchUpInterval = second;
@@ -52,6 +52,8 @@ export class Link {
   /** The feed's last frame was older than the deadline, even if the declared rate explains that. */
   hasBacklog = false;
   responseTimeout = minResponseTimeout;
+  /** getCongestedTimeout at the last tick. It lengthens connectTimeout. */
+  congestedTimeout: Duration = 0;
   /** The relay's head when the feed started. */
   backlogUntil: Sequence = 0n;
   meanInterval: Duration = 0;
@@ -71,7 +73,7 @@ export class Link {
   private declaredUntil: Sequence = 0n;
   /** The feed's last signed frame, or the head proof if the feed started there. */
   private latest = emptyHeader;
-  private isAwaitingPong = false;
+  isAwaitingPong = false;
   private mayPing = false;
   private feedStartedAt = distantPast;
   private silentSince = distantPast;
@@ -150,7 +152,7 @@ export class Link {
   }
 
   getWakeTime(): Time {
-    const requestTime = this.isAwaitingResponse ? this.requestedAt + this.connectTimeout : this.getPingTime();
+    const requestTime = this.isAwaitingResponse ? this.getTimeoutTime() : this.getPingTime();
     return Math.min(this.getPongTime() ?? requestTime, this.getSilenceTime());
   }
 
@@ -277,7 +279,7 @@ export class Link {
   }
 
   private checkTimers(now: Time): Observation {
-    if (this.isAwaitingResponse && now >= this.requestedAt + this.connectTimeout) return { fault: this.raiseFault(Fault.Disconnected), shouldPing: false };
+    if (this.isAwaitingResponse && now >= this.getTimeoutTime()) return { fault: this.raiseFault(Fault.Disconnected), shouldPing: false };
     if (now >= (this.getPongTime() ?? distantFuture)) return { fault: this.raiseFault(Fault.Silence), shouldPing: false };
     const isSilent = now >= this.getSilenceTime();
     if (isSilent) {
@@ -289,6 +291,11 @@ export class Link {
     const shouldPing = (isSilent || now >= this.getPingTime()) && !this.isAwaitingPong;
     if (shouldPing) this.startPing(now);
     return { fault: isSilent ? this.fault : Fault.None, shouldPing };
+  }
+
+  /** Returns when an unanswered request ends the link. */
+  private getTimeoutTime(): Time {
+    return this.requestedAt + Math.max(this.connectTimeout, this.congestedTimeout);
   }
 
   private getSilenceTimeout(): Duration {

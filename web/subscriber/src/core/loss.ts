@@ -2,6 +2,7 @@ import { ejectedLossPercent } from "../rules.js";
 import { distantPast, millisecond, type Time } from "../time.js";
 import { getHead, type Header } from "../wire/header.js";
 import { getHigher, type Sequence } from "../wire/sequence.js";
+import { getCongestedTimeout } from "./congestion.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup, keepBackupLive } from "./feeds.js";
@@ -187,8 +188,8 @@ export function settleLoss(core: Core): void {
   const { loss } = core;
   while (loss.pending[0] && core.pollDeadline(loss.pending[0].dueAt)) {
     const { lateAt, header } = loss.pending.shift()!;
-    // A path that has failed since is no failure of the primary.
-    if (core.relays.some((relay) => isAnswering(core, relay))) recordLoss(core, lateAt, header, loss.lastFault);
+    // A path that has failed since, or is congested, is no failure of the primary.
+    if (core.relays.some((relay) => isAnswering(core, relay)) && getCongestedTimeout(core) === 0) recordLoss(core, lateAt, header, loss.lastFault);
   }
   for (let claimed = getClaimEpoch(core); claimed && core.pollDeadline(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
 }

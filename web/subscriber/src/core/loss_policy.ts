@@ -1,6 +1,6 @@
-import { allowedLossPercent, withholdingMultiplier } from "../rules.js";
+import { allowedLossPercent, ejectedLossPercent } from "../rules.js";
 import { distantPast, type Duration, millisecond, type Time } from "../time.js";
-import { type Fault, isRelayFault } from "./fault.js";
+import { Fault, isRelayFault } from "./fault.js";
 
 /** The share of an epoch's batches that a subscription loses, on average, before it reports. */
 const reportLoss = allowedLossPercent / 100;
@@ -39,12 +39,15 @@ export interface StatedLoss {
   minReceiptMillionths: number;
 }
 
+/** A receipt is certain at the ejected loss. */
+const receiptsPerLoss = 100 / ejectedLossPercent;
+
 /** Returns the content of a withholding receipt, or undefined for no receipt. uniform is in [0, 1). */
 export function drawStatedLoss(loss: EpochLoss, minReceiptMillionths: number, uniform: number): StatedLoss | undefined {
   if (minReceiptMillionths === 0 || loss.lossCount + loss.outageCount === 0) return undefined;
   const lossMillionths = Math.trunc((loss.lossCount * million) / loss.totalCount);
   const outageMillionths = Math.trunc((loss.outageCount * million) / loss.totalCount);
-  if (uniform * million >= Math.max(withholdingMultiplier * lossMillionths + outageMillionths, minReceiptMillionths)) return undefined;
+  if (uniform * million >= Math.max(receiptsPerLoss * lossMillionths + outageMillionths, minReceiptMillionths)) return undefined;
   const outageMs = Math.min(Math.trunc(loss.outageTime / millisecond), maxUint32);
   return { lossMillionths, outageMillionths, outageMs, lostMessageCount: Math.min(loss.lostMessageCount, maxUint32), minReceiptMillionths };
 }
@@ -121,8 +124,9 @@ export class LossPolicy {
     this.lostCount++;
     this.lostMessageCount += messageCount;
     this.service.missedCount++;
-    this.service.isUnavailable = !isRelayFault(fault);
-    if (this.service.isUnavailable) {
+    const isOutage = !isRelayFault(fault);
+    this.service.isUnavailable = isOutage && fault !== Fault.Unauthenticated;
+    if (isOutage) {
       this.currentOutage.batchCount++;
       this.outageSeenAt ??= now;
       this.extendOutage(now);

@@ -19,6 +19,9 @@ export function getQueuedSize(frame: Frame): number {
   return frame.length + batchOverhead;
 }
 
+/** The recentBatchCount of a stream with four to eight batches a second. */
+const busyBatchCount = 8;
+
 interface BufferedBatch {
   header: Header;
   frame: Frame;
@@ -47,6 +50,19 @@ export class OrderState {
   provisional = 0n;
   /** The message that Start.LATEST selects, if no feed is known to carry it. It is no gap if all relays lack it. */
   optional: Sequence = 0n;
+  /** Counts the delivered batches, and halves for each second of publish time up to countedSecond. */
+  private recentBatchCount = 0;
+  private countedSecond = 0;
+
+  get isBusy(): boolean {
+    return this.recentBatchCount > busyBatchCount;
+  }
+
+  countDelivery(header: Header): void {
+    const second = Math.max(Math.floor(header.publishedAtMicros / 1e6), this.countedSecond);
+    this.recentBatchCount = (this.recentBatchCount >> Math.min(second - this.countedSecond, 30)) + 1;
+    this.countedSecond = second;
+  }
 
   get hasMissing(): boolean {
     return this.knownHead > this.head;
@@ -114,6 +130,7 @@ export function deliverBatches(core: Core): void {
     if (continuity !== "stale") {
       core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
       order.head = getHead(batch.header);
+      order.countDelivery(batch.header);
       core.extendDrain();
     }
     order.bufferedBytes -= getQueuedSize(batch.frame);

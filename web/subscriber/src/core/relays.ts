@@ -2,6 +2,7 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
+import { getCongestedTimeout } from "./congestion.js";
 import { departRelay, redialDepartedRelay, takeRelay } from "./departure.js";
 import { recordDetachedBacklog } from "./detached_backlog.js";
 import { startDrain } from "./end.js";
@@ -136,7 +137,7 @@ function reserveBackupLink(core: Core, mode: Mode): boolean {
 export function isOverdue(core: Core, link: Link, waitingSince: Time): boolean {
   const { isFixed, hedgeAt } = core.start;
   if (!isFixed && hedgeAt !== undefined && !core.pollDeadline(hedgeAt)) return false;
-  return core.pollDeadline(waitingSince + link.responseTimeout);
+  return core.pollDeadline(waitingSince + Math.max(link.responseTimeout, link.isOpen ? 0 : getCongestedTimeout(core)));
 }
 
 export function closeLink(core: Core, relay: RelayState): void {

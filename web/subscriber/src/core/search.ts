@@ -1,8 +1,16 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { getCongestedTimeout, getMaxTimeout } from "./congestion.js";
+import { Fault } from "./fault.js";
 import { minResponseTimeout } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { closeLink, demoteBackup, isOverdue, maxBackupLinks, type RelayState } from "./relays.js";
 import type { Core } from "./state.js";
+
+/**
+ * Bounds the dials of a search for a slow stream's feed, until a heartbeat is overdue. It covers a route of seven relays. A sudden
+ * congestion looks like a partition at first, and a crowd that dials every relay then spreads it to their hosts.
+ */
+const slowSearchWidth = 6;
 
 /** Paces one pass over the relays for a live feed or a repair. It tries as many relays at once as have failed it. */
 export class Search {
@@ -31,10 +39,15 @@ export function hasFailedRepair(core: Core, { link, repair }: RelayState): boole
   return link !== undefined && repair.requests.length > 0 && !link.isOpen && isOverdue(core, link, repair.progressAt);
 }
 
-/** A subscriber that hears no relay exceeds maxBackupLinks only once, or it would start a handshake with each when its own path returns. */
+/**
+ * A subscriber that hears no relay exceeds maxBackupLinks only once, or it would start a handshake with each when its own path
+ * returns. One that hears relays late never does.
+ */
 export function mayExceedLinkLimit(core: Core, relay: RelayState, mode: Mode, pass: Search): boolean {
-  if (pass.failedCount < maxBackupLinks || core.heardAt < relay.dialedAt) return false;
-  return mode.start !== Start.REPAIR_ONLY || core.pollDeadline(core.repairedAt + minResponseTimeout);
+  if (pass.failedCount < maxBackupLinks || getCongestedTimeout(core) > 0 || core.feeds.primaryFault === Fault.Late || core.heardAt < relay.dialedAt) return false;
+  if (mode.start === Start.REPAIR_ONLY) return core.pollDeadline(core.repairedAt + minResponseTimeout);
+  if (core.relays.filter((other) => other.hasLink()).length <= slowSearchWidth || core.order.isBusy) return true;
+  return core.pollDeadline(core.order.latest.publishedAtMicros + getMaxTimeout(core) - core.timing.clockOffset);
 }
 
 /** Puts the backups that a live one has overtaken behind the others, so that the next search starts with untried relays. */

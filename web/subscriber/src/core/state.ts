@@ -1,5 +1,6 @@
 import { distantFuture, distantPast, type Duration, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
+import { CongestionState } from "./congestion.js";
 import type { Action, RelayId, Route } from "./event.js";
 import { FeedState } from "./feeds.js";
 import type { Timing } from "./link.js";
@@ -32,6 +33,7 @@ export class Core {
   start = new StartState();
   order = new OrderState();
   readonly feeds = new FeedState();
+  readonly congestion = new CongestionState();
   loss: LossState;
 
   now = distantPast;

@@ -4,6 +4,7 @@
 import { distantFuture, type Time } from "../time.js";
 import { emptyHeader } from "../wire/header.js";
 import { getGeneration, getHigher, getLastSequence, getMaxGeneration } from "../wire/sequence.js";
+import { measureAnswer } from "./congestion.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
 import { promoteResumedBackup } from "./detached_backlog.js";
 import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
@@ -91,6 +92,7 @@ function reconcileLinks(core: Core): void {
 
 function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkEvent): void {
   if (!relay?.hasLink()) return;
+  measureAnswer(core, relay, event);
   const { fault, shouldPing } = relay.link.step(core.now, event);
   if (isFromRelay(event)) core.heardAt = relay.heardAt = core.now;
   if (shouldPing) core.emitAction({ kind: ActionKind.Ping, relay: relay.id });

@@ -1,4 +1,5 @@
 import type { AccessError, Gap, Message, State, Statistics, Status } from "../api.js";
+import { isCongested } from "../core/congestion.js";
 import { type Action, ActionKind, type Event, EventKind, type RelayId, type Route } from "../core/event.js";
 import { Fault } from "../core/fault.js";
 import { type LinkEvent, type Mode } from "../core/link_event.js";
@@ -311,7 +312,7 @@ export class Driver {
     const isInvalid = fault !== Fault.Disconnected;
     const isUnassigned = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED;
     const isRouteStale = isUnassigned && (getCoreStatus(this.core) !== "live" || relayId === this.primaryRelayId);
-    if (isRouteStale || (isLastResort && (isInvalid || !this.core.hasOpenLink))) this.keeper.refreshGrant("urgent");
+    if (isRouteStale || (isLastResort && (isInvalid || (!this.core.hasOpenLink && !isCongested(this.core))))) this.keeper.refreshGrant("urgent");
     else if (isInvalid || (cause instanceof CloseError && this.mayGrantResolve(cause.close.code, relayId))) this.keeper.refreshGrant("due");
   }
 

@@ -9,6 +9,8 @@ const retryInterval = second;
 const maxRetryDelay = 180 * second;
 /** Bounds the delay after a long silence. It is the time over which the largest crowd spreads its attempts. */
 const maxSilenceDelay = 120 * second;
+/** Shortens that delay for renewals, on which a live subscription may depend. */
+const renewalDivisor = 4;
 /** After this time a failure no longer lowers an issuer's rank. */
 const failureLifetime = 60 * second;
 
@@ -29,8 +31,8 @@ export class IssuerPool {
   /** Holds the issuers that did not answer their latest request, by URL. */
   private readonly failures = new Map<string, { error: unknown; failedAt: Time }>();
   private readonly retryTimes = new Map<string, Time>();
-  /** Holds the first failure since the latest answer, and the time of the next attempt, for each group of joins. */
-  private readonly silences = new Map<string, { startedAt: Time; retryAt: Time }>();
+  /** Holds the first failure since the latest answer, and the time of the next attempt at the issuers that have failed since appliesSince, by group. */
+  private readonly silences = new Map<string, { startedAt: Time; retryAt: Time; appliesSince: Time }>();
   private readonly batchers = new Map<string, TicketBatcher>();
   private readonly ranks = new Map<string, number>();
   /** When the attempts so far are paid for. */
@@ -38,7 +40,7 @@ export class IssuerPool {
 
   constructor(private readonly drawRank: (url: string) => number = () => Math.random()) {}
 
-  /** Lets the next joins try at once, as after the device was offline. */
+  /** Lets the next requests try at once, as after the device was offline. */
   endSilences(): void {
     this.silences.clear();
   }
@@ -68,7 +70,7 @@ export class IssuerPool {
     const failure = this.failures.get(url);
     if (failure) {
       const silence = this.silences.get(group);
-      if (silence && failure.failedAt >= silence.startedAt && now < silence.retryAt) throw failure.error;
+      if (silence && failure.failedAt >= silence.appliesSince && now < silence.retryAt) throw failure.error;
       if (this.refilledAt - now > (retryBurst - 1) * retryInterval) throw failure.error;
       this.refilledAt = Math.max(this.refilledAt, now) + retryInterval;
     }
@@ -86,19 +88,24 @@ export class IssuerPool {
     this.silences.delete(group);
   }
 
-  /** Delays the next join by a random part of the silence. A refused handshake, and a link that a crowd saturates, carry no Retry-After. */
+  /**
+   * Delays the next join, or the renewals' next pass over all issuers, by a random part of the silence. A refused handshake,
+   * and a link that a crowd saturates, carry no Retry-After.
+   */
   private recordSilence(group: string, now: Time): void {
     const previous = this.silences.get(group);
+    const isJoin = group.startsWith("join ");
+    if (!isJoin && previous && now < previous.retryAt) return;
     const startedAt = previous && now - previous.retryAt <= maxSilenceDelay ? previous.startedAt : now;
-    const delay = now - startedAt < retryInterval ? 0 : Math.random() * Math.min(now - startedAt, maxSilenceDelay);
-    this.silences.set(group, { startedAt, retryAt: now + delay });
+    const delay = now - startedAt < retryInterval ? 0 : Math.random() * Math.min((now - startedAt) / (isJoin ? 1 : renewalDivisor), maxSilenceDelay);
+    this.silences.set(group, { startedAt, retryAt: now + delay, appliesSince: isJoin ? startedAt : now });
   }
 
   private recordFailure(group: string, url: string, error: unknown): unknown {
     const { code, metadata } = ConnectError.from(error);
     const retryDelay = Math.min(Number(metadata.get("Retry-After")) * second, maxRetryDelay);
     if (code === Code.Unknown || code === Code.DeadlineExceeded) {
-      if (group.startsWith("join ")) this.recordSilence(group, getTime());
+      this.recordSilence(group, getTime());
       this.failures.set(url, { error, failedAt: getTime() });
     } else if (code !== Code.Canceled) {
       this.recordAnswer(group, url);

@@ -11,7 +11,9 @@ import (
 func (s *Rules) Activate(openTenures []pay.OpenTenure) {
 	nowMs, openTimes := s.header.TimeMs, map[uint32]set{}
 	for _, open := range openTenures {
-		addTenure(s.ledger.GetStream(open.StreamID), open.RelayID, open.Times, open.Price)
+		if open.StreamID != 0 {
+			addTenure(s.ledger.GetStream(open.StreamID), open.RelayID, open.Times, open.Price)
+		}
 		openTimes[open.RelayID] = open.Times.Union(openTimes[open.RelayID])
 	}
 	var outages set

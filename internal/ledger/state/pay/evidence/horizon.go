@@ -18,17 +18,23 @@ func (s *Rules) BeginSeal(nowMs int64) {
 	if s.header.LastOutageRound != 0 && s.header.LastOutageRound+1 == s.header.SealedRound && s.getGapEndMs() <= s.header.TimeMs {
 		s.addGap(s.header.HorizonMs, s.header.TimeMs+s.parameters.EpochMs/2, nowMs)
 	}
-	if startMs, isOutage := s.FindOutage(nowMs); isOutage { // The relays have a grace to reconnect.
-		s.addGap(startMs, nowMs+s.graceMs, nowMs)
-		for r := range s.ledger.IterateRelays() {
-			if !r.IsTracked() || r.Record.Absent {
-				continue
-			}
-			// The last settlement has listed the outage's start as undecided, if that lies in its epoch.
-			r.CarriedUnpaidMs -= set(r.ServingTime).Subtract(r.SettledTime).CountWithin(startMs, s.getEpochStartMs(s.header.Epoch))
-			if r.HeardRound == r.ContactRound { // Once for each silence, or late rounds would hide it.
-				s.ledger.RestartGrace(r)
-			}
+	if startMs, isOutage := s.FindOutage(nowMs); isOutage {
+		s.RecordOutage(startMs, nowMs)
+	}
+}
+
+// RecordOutage precedes the state's listing of the time from startMs up to endMs as unobserved. The relays have a grace to reconnect.
+func (s *Rules) RecordOutage(startMs, endMs int64) {
+	s.addGap(startMs, endMs+s.graceMs, endMs)
+	startMs, endMs = max(startMs, s.ledger.GetUnobservedEndMs()), min(endMs, s.getEpochStartMs(s.header.Epoch))
+	for r := range s.ledger.IterateRelays() {
+		if !r.IsTracked() || r.Record.Absent {
+			continue
+		}
+		// The last settlement has listed the outage's start as undecided, if that lies in its epoch.
+		r.CarriedUnpaidMs -= set(r.ServingTime).Subtract(r.SettledTime).CountWithin(startMs, endMs)
+		if r.HeardRound == r.ContactRound { // Once for each silence, or late rounds would hide it.
+			s.ledger.RestartGrace(r)
 		}
 	}
 }

@@ -30,15 +30,13 @@ func (*Rules) EndEpoch() {}
 
 func (s *Rules) MeasureEpoch() pay.MeasureService {
 	m := &measurement{
-		Rules: s, startMs: s.getEpochStartMs(s.header.Epoch), endMs: s.header.TimeMs, usualMs: []int64{0},
+		Rules: s, startMs: s.getEpochStartMs(s.header.Epoch), endMs: s.header.TimeMs, usualMs: make([]int64, s.ledger.CountRelays()+1),
 		reportedNow: map[sponsorPayKey]set{}, reportedBefore: map[sponsorPayKey]set{},
 	}
 	for _, outage := range s.header.UnobservedPeriods {
 		m.outages = m.outages.Add(outage.Period.StartMs, outage.Period.EndMs)
 	}
-	for r := range s.ledger.IterateRelays() {
-		m.measureRelay(r)
-	}
+	s.ledger.VisitRelays(m.measureRelay)
 	return m.measureStream
 }
 
@@ -55,13 +53,13 @@ func (m *measurement) hasOpenTime(r *relay) bool {
 
 // measureRelay leaves a ledger outage out of the relay's unpaid time. It labels the time after a present relay's last sighting
 // as undecided, because its reports may only be late.
-func (m *measurement) measureRelay(r *relay) {
+func (m *measurement) measureRelay(index int, r *relay) {
 	unsettled := m.getUnsettledTime(r)
 	usualMs := unsettled.Count()
 	if unsettled.CountWithin(0, m.startMs) > 0 || m.hasOpenTime(r) {
 		usualMs = -1
 	}
-	m.usualMs = append(m.usualMs, usualMs)
+	m.usualMs[index+1] = usualMs
 	paid := unsettled.Intersect(r.ServingTime)
 	r.PaidMs = paid.CountWithin(m.startMs, m.endMs)
 	unpaid := set(r.TrackedTime).Clip(m.startMs, m.endMs).Subtract(paid).Subtract(m.outages)
@@ -99,28 +97,49 @@ func (m *measurement) countByEpochPay(times set) iter.Seq2[uint64, int64] {
 	}
 }
 
-func (m *measurement) measureStream(charged *stream, holderRows []int32, holderMs []int64) {
+func (m *measurement) measureStream(charged *stream, holderRows []int32, holderMs []int64) (updateRelays func()) {
+	var openRelays []*relay
+	measureTenure := func(relayID uint32, held set, price *statepb.Price) {
+		r := m.ledger.GetRelay(relayID)
+		if m.measureTenure(charged, r, held, price); m.hasOpenTime(r) && held.CountWithin(m.startMs, m.endMs) > 0 {
+			openRelays = append(openRelays, r)
+		}
+	}
 	for position, relayID := range charged.Record.RelayIds {
 		usualMs := m.usualMs[holderRows[position]]
 		if holderMs[position] = 0; usualMs >= 0 && charged.PeriodStarts[position] <= m.startMs && len(charged.ReportedService) == 0 {
 			holderMs[position] = usualMs
 		} else if relayID != 0 {
-			m.measureTenure(charged, relayID, timeset.New(charged.PeriodStarts[position], m.endMs), nil)
+			measureTenure(relayID, timeset.New(charged.PeriodStarts[position], m.endMs), nil)
 		}
 	}
 	for _, ended := range charged.Tenures {
-		m.measureTenure(charged, ended.RelayId, ended.Times, ended.Price)
+		measureTenure(ended.RelayId, ended.Times, ended.Price)
 	}
-	for _, report := range charged.ReportedService {
-		r, key := m.ledger.GetRelay(report.RelayId), sponsorPayKey{report.RelayId, charged.Record.SponsorId}
-		m.addReportedMs(m.reportedNow, key, set(report.Times).Subtract(r.CoveredTime), 1)
-		m.addReportedMs(m.reportedBefore, key, set(report.SettledTimes).Subtract(r.SettledTime), -1)
+	if len(openRelays)+len(charged.ReportedService) == 0 {
+		return nil
+	}
+	return m.newRelayUpdate(charged, openRelays)
+}
+
+// newRelayUpdate gives each of openRelays a record, which keeps the claims for this epoch until its late pay arrives.
+func (m *measurement) newRelayUpdate(charged *stream, openRelays []*relay) func() {
+	return func() {
+		for _, r := range openRelays {
+			m.ledger.EnsureSponsorPay(r, charged.Record.SponsorId)
+		}
+		for _, report := range charged.ReportedService {
+			r, key := m.ledger.GetRelay(report.RelayId), sponsorPayKey{report.RelayId, charged.Record.SponsorId}
+			m.addReportedMs(m.reportedNow, key, set(report.Times).Subtract(r.CoveredTime), 1)
+			m.addReportedMs(m.reportedBefore, key, set(report.SettledTimes).Subtract(r.SettledTime), -1)
+		}
 	}
 }
 
 // measureTenure adds to the stream's ended periods what the evidence since the last settlement pays of held. A nil price is the current one.
-func (m *measurement) measureTenure(charged *stream, relayID uint32, held set, price *statepb.Price) {
-	r, report := m.ledger.GetRelay(relayID), findReport(charged, relayID)
+func (m *measurement) measureTenure(charged *stream, r *relay, held set, price *statepb.Price) {
+	relayID := r.Record.Id
+	report := findReport(charged, relayID)
 	paid := m.getUnsettledTime(r).Union(set(report.GetTimes()).Subtract(r.SettledTime)).Subtract(report.GetSettledTimes()).Intersect(held)
 	reportedMs := paid.Subtract(r.CoveredTime).Count()
 	charged.ReportedServiceMs += reportedMs
@@ -133,10 +152,6 @@ func (m *measurement) measureTenure(charged *stream, relayID uint32, held set, p
 		latePrice := cmp.Or(price, charged.GetPrice()).CloneVT()
 		latePrice.ServiceEpoch = lastEpoch
 		charged.AddEndedPeriod(relayID, paidMs, latePrice)
-	}
-	// The record keeps the claims for this epoch until its late pay arrives.
-	if m.hasOpenTime(r) && held.CountWithin(m.startMs, m.endMs) > 0 {
-		m.ledger.EnsureSponsorPay(r, charged.Record.SponsorId)
 	}
 }
 
@@ -174,7 +189,7 @@ func (s *Rules) ListReserves(closed []*stream) []uint64 {
 // StartEpoch keeps the times that a verdict can still name: it may start a window before the oldest pay that it reaches.
 func (s *Rules) StartEpoch() {
 	keepFromMs := min(s.header.HorizonMs, s.getEpochStartMs(s.ledger.GetOldestDeductibleEpoch())-rules.WindowEpochs*s.parameters.EpochMs)
-	for r := range s.ledger.IterateRelays() {
+	s.ledger.VisitRelays(func(_ int, r *relay) {
 		r.CarriedUnpaidMs, r.UndecidedMs = r.UndecidedMs, 0          // The next settlement subtracts the part that it pays.
 		if periods := r.Court.GetUnpaidPeriods(); len(periods) > 1 { // The covered time replaces the earlier ones.
 			r.Court.UnpaidPeriods = slices.Delete(periods, 0, len(periods)-1)
@@ -183,7 +198,7 @@ func (s *Rules) StartEpoch() {
 		for _, times := range []*[]int64{&r.CoveredTime, &r.SettledTime, &r.TrackedTime, &r.ServingTime, &r.MaintenanceTime} {
 			*times = set(*times).DropBefore(keepFromMs)
 		}
-	}
+	})
 }
 
 func (s *Rules) StartStreamEpoch(served *stream) {

@@ -9,6 +9,18 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/timeset"
 )
 
+// FindExcusedDelay returns the time from the first keepalive that a delay of the ledger has lost, and that no later one has
+// replaced, to the end of that delay. Only the next keepalive would decide that time under these rules.
+func (s *Rules) FindExcusedDelay() (startMs, endMs int64, isFound bool) {
+	startMs = timeset.Forever
+	for r := range s.ledger.IterateRelays() {
+		if delayEndMs := r.ExcusedUntilMs - s.getKeepaliveDeadlineMs(0); isPresent(r) && delayEndMs > s.getMissedKeepaliveMs(r) {
+			startMs, endMs = min(startMs, r.HeardAtMs+s.intervalMs), max(endMs, delayEndMs)
+		}
+	}
+	return startMs, endMs, startMs < endMs
+}
+
 // TakeOpenTenures ends these rules between two epochs. It returns the time that they could still have paid, and clears their fields.
 func (s *Rules) TakeOpenTenures() (tenures []pay.OpenTenure) {
 	var outages timeset.Set
@@ -41,6 +53,7 @@ func (s *Rules) TakeOpenTenures() (tenures []pay.OpenTenure) {
 		// No payment has listed this time as unpaid yet. The next one does, less the part that it pays.
 		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 			r.CarriedUnpaidMs += undecided.Period.EndMs - undecided.Period.StartMs
+			tenures = append(tenures, pay.OpenTenure{RelayID: r.Record.Id, Times: timeset.New(undecided.Period.StartMs, undecided.Period.EndMs)})
 		}
 		r.ExcusedTime, r.Undecided, r.ReclaimableTime = nil, nil, nil
 		r.ClockAtMs, r.ExcusedUntilMs, r.AwaitsContact = 0, 0, false

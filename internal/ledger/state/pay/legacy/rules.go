@@ -98,10 +98,11 @@ func (s *Rules) MeasureEpoch() pay.MeasureService {
 	for r := range s.ledger.IterateRelays() {
 		paidMsByRow = append(paidMsByRow, r.PaidMs)
 	}
-	return func(charged *stream, holderRows []int32, holderMs []int64) {
+	return func(charged *stream, holderRows []int32, holderMs []int64) (updateRelays func()) {
 		for position := range charged.Record.RelayIds {
 			holderMs[position] = paidMsByRow[holderRows[position]] - charged.PeriodStarts[position]
 		}
+		return nil
 	}
 }
 
