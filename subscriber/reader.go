@@ -33,6 +33,8 @@ type Message struct {
 	Payload []byte
 	// Relay delivered this copy.
 	Relay RelayID
+	// IsRetained marks a message that replaces the last value of its subject, or deletes it if Payload is empty.
+	IsRetained bool
 	// IsLastValue marks the messages that Request.StartAtLatest selects from before the start.
 	IsLastValue bool
 }
@@ -127,7 +129,7 @@ func (r *reader) isSelected(subject string) bool {
 }
 
 func (r *reader) convertMessage(next *wire.Message) Message {
-	message := Message{Sequence: next.Sequence, PublishedAt: r.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: r.relay}
+	message := Message{Sequence: next.Sequence, PublishedAt: r.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: r.relay, IsRetained: next.IsRetained}
 	if next.Origin.Sequence != 0 {
 		message.Sequence, message.PublishedAt = next.Origin.Sequence, time.UnixMicro(next.Origin.PublishedAtMicros)
 	}

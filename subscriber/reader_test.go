@@ -48,6 +48,7 @@ func TestLiveMessageEndsTheLastValuesAndFollowsThem(t *testing.T) {
 		message, _, err := r.takeMessage()
 		require.Equal(t, expected, string(message.Payload))
 		require.Equal(t, expected == "", errors.Is(err, errLive))
+		require.Equal(t, expected != "", message.IsRetained)
 		require.Equal(t, max(message.Sequence, header.FirstSequence+1), r.cursor)
 	}
 }
