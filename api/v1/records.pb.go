@@ -1716,7 +1716,9 @@ type StreamRoute struct {
 	// Rules 4, only in the last route of a closed stream: its last run. A stream without any has an empty end.
 	LastRun *Run `protobuf:"bytes,61,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
 	// Rules 4, only in the last route of a closed stream: the ledger's time at the closure, which is that of the last seal.
-	ClosedAtMs    int64 `protobuf:"varint,62,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
+	ClosedAtMs int64 `protobuf:"varint,62,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
+	// Rules 5, only for an open stream: what its last frame cannot state. It is absent while the last run may sign another.
+	RunStatus     *RunStatus `protobuf:"bytes,63,opt,name=run_status,json=runStatus,proto3" json:"run_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1896,6 +1898,13 @@ func (x *StreamRoute) GetClosedAtMs() int64 {
 		return x.ClosedAtMs
 	}
 	return 0
+}
+
+func (x *StreamRoute) GetRunStatus() *RunStatus {
+	if x != nil {
+		return x.RunStatus
+	}
+	return nil
 }
 
 // KeyChange holds the ledger's time and last sealed round when a key was replaced.
@@ -2943,7 +2952,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14deliveries_per_epoch\x18\x06 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
 	" unconfirmed_deliveries_per_epoch\x18\a \x01(\x04R\x1dunconfirmedDeliveriesPerEpoch\x12\x1b\n" +
 	"\trunway_ms\x18\b \x01(\x03R\brunwayMs\x12&\n" +
-	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\x9a\a\n" +
+	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xd3\a\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2972,7 +2981,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x11former_publishers\x18< \x03(\v2\x1e.streamjury.v1.FormerPublisherR\x10formerPublishers\x12-\n" +
 	"\blast_run\x18= \x01(\v2\x12.streamjury.v1.RunR\alastRun\x12 \n" +
 	"\fclosed_at_ms\x18> \x01(\x03R\n" +
-	"closedAtMs\":\n" +
+	"closedAtMs\x127\n" +
+	"\n" +
+	"run_status\x18? \x01(\v2\x18.streamjury.v1.RunStatusR\trunStatus\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"\xb1\x01\n" +
@@ -3130,6 +3141,7 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*RelayPenalties)(nil),  // 25: streamjury.v1.RelayPenalties
 	(*FormerPublisher)(nil), // 26: streamjury.v1.FormerPublisher
 	(*Run)(nil),             // 27: streamjury.v1.Run
+	(*RunStatus)(nil),       // 28: streamjury.v1.RunStatus
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	8,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
@@ -3151,17 +3163,18 @@ var file_streamjury_v1_records_proto_depIdxs = []int32{
 	17, // 16: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
 	26, // 17: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
 	27, // 18: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
-	11, // 19: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	19, // 20: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	21, // 21: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	23, // 22: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	24, // 23: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	20, // 24: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 19: streamjury.v1.StreamRoute.run_status:type_name -> streamjury.v1.RunStatus
+	11, // 20: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	19, // 21: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	21, // 22: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	23, // 23: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	24, // 24: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	20, // 25: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }

@@ -490,6 +490,7 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 	r.KeyChange = m.KeyChange.CloneVT()
 	r.LastRun = m.LastRun.CloneVT()
 	r.ClosedAtMs = m.ClosedAtMs
+	r.RunStatus = m.RunStatus.CloneVT()
 	if rhs := m.PublisherKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1583,6 +1584,9 @@ func (this *StreamRoute) EqualVT(that *StreamRoute) bool {
 		return false
 	}
 	if this.ClosedAtMs != that.ClosedAtMs {
+		return false
+	}
+	if !this.RunStatus.EqualVT(that.RunStatus) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3356,6 +3360,18 @@ func (m *StreamRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunStatus != nil {
+		size, err := m.RunStatus.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.ClosedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
 		i--
@@ -4928,6 +4944,10 @@ func (m *StreamRoute) SizeVT() (n int) {
 	}
 	if m.ClosedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosedAtMs))
+	}
+	if m.RunStatus != nil {
+		l = m.RunStatus.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9668,6 +9688,42 @@ func (m *StreamRoute) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunStatus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RunStatus == nil {
+				m.RunStatus = &RunStatus{}
+			}
+			if err := m.RunStatus.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

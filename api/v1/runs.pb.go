@@ -274,6 +274,70 @@ func (x *RunEnd) GetHeadProof() []byte {
 	return nil
 }
 
+// RunStatus describes a RunLog without a running publisher. It has one of the two generations.
+type RunStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last run is that of a restore, with this generation. Messages through it may follow any frame that relays show.
+	RestoredGeneration uint64 `protobuf:"varint,1,opt,name=restored_generation,json=restoredGeneration,proto3" json:"restored_generation,omitempty"`
+	// No run through this generation confirms a message that it publishes from the ledger's time overlap_end_ms on, whatever
+	// the overlapping flag of their last frame says.
+	OverlapGeneration uint64 `protobuf:"varint,2,opt,name=overlap_generation,json=overlapGeneration,proto3" json:"overlap_generation,omitempty"`
+	OverlapEndMs      int64  `protobuf:"varint,3,opt,name=overlap_end_ms,json=overlapEndMs,proto3" json:"overlap_end_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RunStatus) Reset() {
+	*x = RunStatus{}
+	mi := &file_streamjury_v1_runs_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunStatus) ProtoMessage() {}
+
+func (x *RunStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_runs_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
+func (*RunStatus) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RunStatus) GetRestoredGeneration() uint64 {
+	if x != nil {
+		return x.RestoredGeneration
+	}
+	return 0
+}
+
+func (x *RunStatus) GetOverlapGeneration() uint64 {
+	if x != nil {
+		return x.OverlapGeneration
+	}
+	return 0
+}
+
+func (x *RunStatus) GetOverlapEndMs() int64 {
+	if x != nil {
+		return x.OverlapEndMs
+	}
+	return 0
+}
+
 // FormerPublisher is a replaced publisher key. It verifies the generations above those of the key before it.
 type FormerPublisher struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +350,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[3]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +362,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[3]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +375,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerPublisher) GetKey() []byte {
@@ -340,7 +404,7 @@ type UpdateRuns struct {
 
 func (x *UpdateRuns) Reset() {
 	*x = UpdateRuns{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[4]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +416,7 @@ func (x *UpdateRuns) String() string {
 func (*UpdateRuns) ProtoMessage() {}
 
 func (x *UpdateRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[4]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +429,7 @@ func (x *UpdateRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRuns.ProtoReflect.Descriptor instead.
 func (*UpdateRuns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateRuns) GetUpdates() []*RunUpdate {
@@ -391,7 +455,7 @@ type RunUpdate struct {
 
 func (x *RunUpdate) Reset() {
 	*x = RunUpdate{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[5]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +467,7 @@ func (x *RunUpdate) String() string {
 func (*RunUpdate) ProtoMessage() {}
 
 func (x *RunUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[5]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +480,7 @@ func (x *RunUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunUpdate.ProtoReflect.Descriptor instead.
 func (*RunUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunUpdate) GetStreamId() uint32 {
@@ -465,7 +529,7 @@ type RunStart struct {
 
 func (x *RunStart) Reset() {
 	*x = RunStart{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[6]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +541,7 @@ func (x *RunStart) String() string {
 func (*RunStart) ProtoMessage() {}
 
 func (x *RunStart) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[6]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +554,7 @@ func (x *RunStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStart.ProtoReflect.Descriptor instead.
 func (*RunStart) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunStart) GetId() uint64 {
@@ -538,7 +602,7 @@ type EndedRun struct {
 
 func (x *EndedRun) Reset() {
 	*x = EndedRun{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[7]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +614,7 @@ func (x *EndedRun) String() string {
 func (*EndedRun) ProtoMessage() {}
 
 func (x *EndedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[7]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +627,7 @@ func (x *EndedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRun.ProtoReflect.Descriptor instead.
 func (*EndedRun) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndedRun) GetId() uint64 {
@@ -590,7 +654,7 @@ type GetRunLogsRequest struct {
 
 func (x *GetRunLogsRequest) Reset() {
 	*x = GetRunLogsRequest{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[8]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +666,7 @@ func (x *GetRunLogsRequest) String() string {
 func (*GetRunLogsRequest) ProtoMessage() {}
 
 func (x *GetRunLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[8]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +679,7 @@ func (x *GetRunLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunLogsRequest.ProtoReflect.Descriptor instead.
 func (*GetRunLogsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRunLogsRequest) GetStreamIds() []uint32 {
@@ -637,7 +701,7 @@ type GetRunLogsResponse struct {
 
 func (x *GetRunLogsResponse) Reset() {
 	*x = GetRunLogsResponse{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[9]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +713,7 @@ func (x *GetRunLogsResponse) String() string {
 func (*GetRunLogsResponse) ProtoMessage() {}
 
 func (x *GetRunLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[9]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +726,7 @@ func (x *GetRunLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunLogsResponse.ProtoReflect.Descriptor instead.
 func (*GetRunLogsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRunLogsResponse) GetStreams() []*StreamRuns {
@@ -694,7 +758,7 @@ type StreamRuns struct {
 
 func (x *StreamRuns) Reset() {
 	*x = StreamRuns{}
-	mi := &file_streamjury_v1_runs_proto_msgTypes[10]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +770,7 @@ func (x *StreamRuns) String() string {
 func (*StreamRuns) ProtoMessage() {}
 
 func (x *StreamRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_runs_proto_msgTypes[10]
+	mi := &file_streamjury_v1_runs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +783,7 @@ func (x *StreamRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRuns.ProtoReflect.Descriptor instead.
 func (*StreamRuns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_runs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamRuns) GetName() string {
@@ -779,7 +843,11 @@ const file_streamjury_v1_runs_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x124\n" +
 	"\x16messages_per_kiloepoch\x18\x04 \x01(\x04R\x14messagesPerKiloepoch\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x05 \x01(\fR\theadProof\"L\n" +
+	"head_proof\x18\x05 \x01(\fR\theadProof\"\x91\x01\n" +
+	"\tRunStatus\x12/\n" +
+	"\x13restored_generation\x18\x01 \x01(\x04R\x12restoredGeneration\x12-\n" +
+	"\x12overlap_generation\x18\x02 \x01(\x04R\x11overlapGeneration\x12$\n" +
+	"\x0eoverlap_end_ms\x18\x03 \x01(\x03R\foverlapEndMs\"L\n" +
 	"\x0fFormerPublisher\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\"@\n" +
@@ -827,29 +895,30 @@ func file_streamjury_v1_runs_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_runs_proto_rawDescData
 }
 
-var file_streamjury_v1_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_streamjury_v1_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_streamjury_v1_runs_proto_goTypes = []any{
 	(*RunLog)(nil),             // 0: streamjury.v1.RunLog
 	(*Run)(nil),                // 1: streamjury.v1.Run
 	(*RunEnd)(nil),             // 2: streamjury.v1.RunEnd
-	(*FormerPublisher)(nil),    // 3: streamjury.v1.FormerPublisher
-	(*UpdateRuns)(nil),         // 4: streamjury.v1.UpdateRuns
-	(*RunUpdate)(nil),          // 5: streamjury.v1.RunUpdate
-	(*RunStart)(nil),           // 6: streamjury.v1.RunStart
-	(*EndedRun)(nil),           // 7: streamjury.v1.EndedRun
-	(*GetRunLogsRequest)(nil),  // 8: streamjury.v1.GetRunLogsRequest
-	(*GetRunLogsResponse)(nil), // 9: streamjury.v1.GetRunLogsResponse
-	(*StreamRuns)(nil),         // 10: streamjury.v1.StreamRuns
+	(*RunStatus)(nil),          // 3: streamjury.v1.RunStatus
+	(*FormerPublisher)(nil),    // 4: streamjury.v1.FormerPublisher
+	(*UpdateRuns)(nil),         // 5: streamjury.v1.UpdateRuns
+	(*RunUpdate)(nil),          // 6: streamjury.v1.RunUpdate
+	(*RunStart)(nil),           // 7: streamjury.v1.RunStart
+	(*EndedRun)(nil),           // 8: streamjury.v1.EndedRun
+	(*GetRunLogsRequest)(nil),  // 9: streamjury.v1.GetRunLogsRequest
+	(*GetRunLogsResponse)(nil), // 10: streamjury.v1.GetRunLogsResponse
+	(*StreamRuns)(nil),         // 11: streamjury.v1.StreamRuns
 }
 var file_streamjury_v1_runs_proto_depIdxs = []int32{
 	1,  // 0: streamjury.v1.RunLog.runs:type_name -> streamjury.v1.Run
-	3,  // 1: streamjury.v1.RunLog.former_publishers:type_name -> streamjury.v1.FormerPublisher
+	4,  // 1: streamjury.v1.RunLog.former_publishers:type_name -> streamjury.v1.FormerPublisher
 	2,  // 2: streamjury.v1.Run.end:type_name -> streamjury.v1.RunEnd
-	5,  // 3: streamjury.v1.UpdateRuns.updates:type_name -> streamjury.v1.RunUpdate
-	6,  // 4: streamjury.v1.RunUpdate.start:type_name -> streamjury.v1.RunStart
-	7,  // 5: streamjury.v1.RunUpdate.ends:type_name -> streamjury.v1.EndedRun
+	6,  // 3: streamjury.v1.UpdateRuns.updates:type_name -> streamjury.v1.RunUpdate
+	7,  // 4: streamjury.v1.RunUpdate.start:type_name -> streamjury.v1.RunStart
+	8,  // 5: streamjury.v1.RunUpdate.ends:type_name -> streamjury.v1.EndedRun
 	2,  // 6: streamjury.v1.EndedRun.end:type_name -> streamjury.v1.RunEnd
-	10, // 7: streamjury.v1.GetRunLogsResponse.streams:type_name -> streamjury.v1.StreamRuns
+	11, // 7: streamjury.v1.GetRunLogsResponse.streams:type_name -> streamjury.v1.StreamRuns
 	0,  // 8: streamjury.v1.StreamRuns.log:type_name -> streamjury.v1.RunLog
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
@@ -869,7 +938,7 @@ func file_streamjury_v1_runs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_runs_proto_rawDesc), len(file_streamjury_v1_runs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,25 @@ func (m *RunEnd) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *RunStatus) CloneVT() *RunStatus {
+	if m == nil {
+		return (*RunStatus)(nil)
+	}
+	r := new(RunStatus)
+	r.RestoredGeneration = m.RestoredGeneration
+	r.OverlapGeneration = m.OverlapGeneration
+	r.OverlapEndMs = m.OverlapEndMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RunStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *FormerPublisher) CloneVT() *FormerPublisher {
 	if m == nil {
 		return (*FormerPublisher)(nil)
@@ -398,6 +417,31 @@ func (this *RunEnd) EqualVT(that *RunEnd) bool {
 
 func (this *RunEnd) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RunEnd)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RunStatus) EqualVT(that *RunStatus) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RestoredGeneration != that.RestoredGeneration {
+		return false
+	}
+	if this.OverlapGeneration != that.OverlapGeneration {
+		return false
+	}
+	if this.OverlapEndMs != that.OverlapEndMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RunStatus) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RunStatus)
 	if !ok {
 		return false
 	}
@@ -843,6 +887,54 @@ func (m *RunEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.LastSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RunStatus) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RunStatus) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RunStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OverlapEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverlapEndMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.OverlapGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverlapGeneration))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RestoredGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredGeneration))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1359,6 +1451,25 @@ func (m *RunEnd) SizeVT() (n int) {
 	l = len(m.HeadProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RunStatus) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RestoredGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredGeneration))
+	}
+	if m.OverlapGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverlapGeneration))
+	}
+	if m.OverlapEndMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverlapEndMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2006,6 +2117,114 @@ func (m *RunEnd) UnmarshalVT(dAtA []byte) error {
 				m.HeadProof = []byte{}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RunStatus) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RunStatus: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RunStatus: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredGeneration", wireType)
+			}
+			m.RestoredGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverlapGeneration", wireType)
+			}
+			m.OverlapGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverlapGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverlapEndMs", wireType)
+			}
+			m.OverlapEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverlapEndMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

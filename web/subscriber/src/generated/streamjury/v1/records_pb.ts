@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { FormerPublisher, Run } from "./runs_pb.js";
+import type { FormerPublisher, Run, RunStatus } from "./runs_pb.js";
 import { file_streamjury_v1_runs } from "./runs_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/records.proto.
  */
 export const file_streamjury_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0i6wQKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDRIsCgprZXlfY2hhbmdlGBEgASgLMhguc3RyZWFtanVyeS52MS5LZXlDaGFuZ2USHgoWZWFybGllcl9wdWJsaXNoZXJfa2V5cxgSIAMoDBI5ChFmb3JtZXJfcHVibGlzaGVycxg8IAMoCzIeLnN0cmVhbWp1cnkudjEuRm9ybWVyUHVibGlzaGVyEiQKCGxhc3RfcnVuGD0gASgLMhIuc3RyZWFtanVyeS52MS5SdW4SFAoMY2xvc2VkX2F0X21zGD4gASgDIisKCUtleUNoYW5nZRIPCgd0aW1lX21zGAEgASgDEg0KBXJvdW5kGAIgASgEQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z", [file_streamjury_v1_runs]);
+  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0imQUKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDRIsCgprZXlfY2hhbmdlGBEgASgLMhguc3RyZWFtanVyeS52MS5LZXlDaGFuZ2USHgoWZWFybGllcl9wdWJsaXNoZXJfa2V5cxgSIAMoDBI5ChFmb3JtZXJfcHVibGlzaGVycxg8IAMoCzIeLnN0cmVhbWp1cnkudjEuRm9ybWVyUHVibGlzaGVyEiQKCGxhc3RfcnVuGD0gASgLMhIuc3RyZWFtanVyeS52MS5SdW4SFAoMY2xvc2VkX2F0X21zGD4gASgDEiwKCnJ1bl9zdGF0dXMYPyABKAsyGC5zdHJlYW1qdXJ5LnYxLlJ1blN0YXR1cyIrCglLZXlDaGFuZ2USDwoHdGltZV9tcxgBIAEoAxINCgVyb3VuZBgCIAEoBEIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw", [file_streamjury_v1_runs]);
 
 /**
  * RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
@@ -187,6 +187,13 @@ export type StreamRoute = Message<"streamjury.v1.StreamRoute"> & {
    * @generated from field: int64 closed_at_ms = 62;
    */
   closedAtMs: bigint;
+
+  /**
+   * Rules 5, only for an open stream: what its last frame cannot state. It is absent while the last run may sign another.
+   *
+   * @generated from field: streamjury.v1.RunStatus run_status = 63;
+   */
+  runStatus?: RunStatus | undefined;
 };
 
 /**

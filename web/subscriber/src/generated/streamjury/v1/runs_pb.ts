@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/runs.proto.
  */
 export const file_streamjury_v1_runs: GenFile = /*@__PURE__*/
-  fileDesc("ChhzdHJlYW1qdXJ5L3YxL3J1bnMucHJvdG8SDXN0cmVhbWp1cnkudjEisAEKA1J1bhIKCgJpZBgBIAEoBhISCgpnZW5lcmF0aW9uGAIgASgEEg8KB2xvY2tfaWQYAyABKAYSFQoNc3RhcnRlZF9hdF9tcxgEIAEoAxIWCg5tYXhfb2ZmbGluZV9tcxgFIAEoAxIUCgxsZWFzZV9lbmRfbXMYBiABKAMSDwoHc3RvcHBlZBgHIAEoCBIiCgNlbmQYCCABKAsyFS5zdHJlYW1qdXJ5LnYxLlJ1bkVuZCJ+CgZSdW5FbmQSFQoNbGFzdF9zZXF1ZW5jZRgBIAEoBBIYChB1bmNlcnRhaW5fYmVmb3JlGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSHgoWbWVzc2FnZXNfcGVyX2tpbG9lcG9jaBgEIAEoBBISCgpoZWFkX3Byb29mGAUgASgMIjcKD0Zvcm1lclB1Ymxpc2hlchILCgNrZXkYASABKAwSFwoPbGFzdF9nZW5lcmF0aW9uGAIgASgEQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
+  fileDesc("ChhzdHJlYW1qdXJ5L3YxL3J1bnMucHJvdG8SDXN0cmVhbWp1cnkudjEisAEKA1J1bhIKCgJpZBgBIAEoBhISCgpnZW5lcmF0aW9uGAIgASgEEg8KB2xvY2tfaWQYAyABKAYSFQoNc3RhcnRlZF9hdF9tcxgEIAEoAxIWCg5tYXhfb2ZmbGluZV9tcxgFIAEoAxIUCgxsZWFzZV9lbmRfbXMYBiABKAMSDwoHc3RvcHBlZBgHIAEoCBIiCgNlbmQYCCABKAsyFS5zdHJlYW1qdXJ5LnYxLlJ1bkVuZCJ+CgZSdW5FbmQSFQoNbGFzdF9zZXF1ZW5jZRgBIAEoBBIYChB1bmNlcnRhaW5fYmVmb3JlGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSHgoWbWVzc2FnZXNfcGVyX2tpbG9lcG9jaBgEIAEoBBISCgpoZWFkX3Byb29mGAUgASgMIlwKCVJ1blN0YXR1cxIbChNyZXN0b3JlZF9nZW5lcmF0aW9uGAEgASgEEhoKEm92ZXJsYXBfZ2VuZXJhdGlvbhgCIAEoBBIWCg5vdmVybGFwX2VuZF9tcxgDIAEoAyI3Cg9Gb3JtZXJQdWJsaXNoZXISCwoDa2V5GAEgASgMEhcKD2xhc3RfZ2VuZXJhdGlvbhgCIAEoBEIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
 
 /**
  * Run is one publisher's session on one stream.
@@ -128,6 +128,40 @@ export const RunEndSchema: GenMessage<RunEnd> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_runs, 1);
 
 /**
+ * RunStatus describes a RunLog without a running publisher. It has one of the two generations.
+ *
+ * @generated from message streamjury.v1.RunStatus
+ */
+export type RunStatus = Message<"streamjury.v1.RunStatus"> & {
+  /**
+   * The last run is that of a restore, with this generation. Messages through it may follow any frame that relays show.
+   *
+   * @generated from field: uint64 restored_generation = 1;
+   */
+  restoredGeneration: bigint;
+
+  /**
+   * No run through this generation confirms a message that it publishes from the ledger's time overlap_end_ms on, whatever
+   * the overlapping flag of their last frame says.
+   *
+   * @generated from field: uint64 overlap_generation = 2;
+   */
+  overlapGeneration: bigint;
+
+  /**
+   * @generated from field: int64 overlap_end_ms = 3;
+   */
+  overlapEndMs: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.RunStatus.
+ * Use `create(RunStatusSchema)` to create a new message.
+ */
+export const RunStatusSchema: GenMessage<RunStatus> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_runs, 2);
+
+/**
  * FormerPublisher is a replaced publisher key. It verifies the generations above those of the key before it.
  *
  * @generated from message streamjury.v1.FormerPublisher
@@ -151,5 +185,5 @@ export type FormerPublisher = Message<"streamjury.v1.FormerPublisher"> & {
  * Use `create(FormerPublisherSchema)` to create a new message.
  */
 export const FormerPublisherSchema: GenMessage<FormerPublisher> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_runs, 2);
+  messageDesc(file_streamjury_v1_runs, 3);
 
