@@ -79,5 +79,5 @@ func TestAdminKeyIsReplaced(t *testing.T) {
 	f.mustRun("admin", "replace-key", f.getPath("next.key"), "--admin-key", f.getPath("sponsor.key"))
 	require.Equal(t, strings.ToLower(nextKey), f.queryObject("status")["admin_key"])
 	require.Equal(t, 3, f.run("admin", "activate-rules", "3", "--admin-key", f.getPath("sponsor.key")).exitCode)
-	require.EqualValues(t, 4, f.queryObject("admin", "activate-rules", "4", "--admin-key", f.getPath("next.key"))["rules_version"])
+	require.EqualValues(t, 5, f.queryObject("admin", "activate-rules", "5", "--admin-key", f.getPath("next.key"))["rules_version"])
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
-// scenario is what happens to a network, under load, before it has five nodes under rules 4 and the episodes begin.
+// scenario is what happens to a network, under load, before it has five nodes under rules 5 and the episodes begin.
 type scenario string
 
 const (
@@ -70,7 +70,7 @@ func (l *ledgerInjector) growLedger(ctx context.Context) error {
 }
 
 // upgradeLedger rolls the nodes from the old release, with one step back and a fault after each step, and activates
-// rules 4. The disk images of the old release remain for later episodes.
+// rules 5. The disk images of the old release remain for later episodes.
 func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
 	episodes, err := selectEpisodes("kill,pause,partition,restart_all")
 	if err != nil {
@@ -81,8 +81,8 @@ func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
 		kind, binary := "upgrade of a node", l.binary
 		if node.Binary == l.binary {
 			kind, binary = "downgrade of a node", l.selectInitialBinary(l.binary)
-			if _, err := l.RunCommand("admin", "activate-rules", "4", "--admin-key", "admin.key", "--timeout", "3s"); err == nil {
-				l.reportFailure("activation", "rules 4 were activated while two members ran the old release")
+			if _, err := l.RunCommand("admin", "activate-rules", "5", "--admin-key", "admin.key", "--timeout", "3s"); err == nil {
+				l.reportFailure("activation", "rules 5 were activated while two members ran the old release")
 			}
 		}
 		node.Binary = binary
@@ -94,17 +94,17 @@ func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
 		}
 	}
 	l.activationStart = l.getElapsed()
-	defer l.startLedgerFault("activation of rules 4", nil)()
-	if err := l.runLedgerCommand("admin", "activate-rules", "4", "--admin-key", "admin.key"); err != nil {
+	defer l.startLedgerFault("activation of rules 5", nil)()
+	if err := l.runLedgerCommand("admin", "activate-rules", "5", "--admin-key", "admin.key"); err != nil {
 		return err
 	}
 	if err := l.injectEpisode(ctx, drawElement(l.random, episodes)); err != nil {
 		return err
 	}
-	return l.waitUntil(ctx, "rules_version is 4", recoveryTimeout+l.epoch, func() bool {
+	return l.waitUntil(ctx, "rules_version is 5", recoveryTimeout+l.epoch, func() bool {
 		l.restartExitedNodes()
 		network, _, _ := callNode(ctx, l.run, nodes[0], nodes[0].api.GetNetwork, &apiv1.GetNetworkRequest{})
-		isActive := network.GetStatus().GetRulesVersion() == 4
+		isActive := network.GetStatus().GetRulesVersion() == 5
 		l.hasRules2.CompareAndSwap(false, isActive)
 		return isActive
 	})

@@ -75,10 +75,10 @@ func (l *ledger) requireRecordedOutputs() {
 	}
 }
 
-// requireAuthenticatedUpgrade activates rules 4, and verifies an export that has a whole epoch under them.
+// requireAuthenticatedUpgrade activates rules 5, and verifies an export that has a whole epoch under them.
 func (l *ledger) requireAuthenticatedUpgrade(storedVersion int) {
 	l.t.Helper()
-	require.Contains(l.t, l.mustRun("status"), "admin activate-rules 4")
+	require.Contains(l.t, l.mustRun("status"), "admin activate-rules 5")
 	l.activateNewestRules()
 	l.verifyUpgradedExport(storedVersion)
 }
@@ -89,7 +89,7 @@ func (l *ledger) verifyUpgradedExport(storedVersion int) {
 	l.mustRun("epoch wait")
 	l.mustRun("export --out upgraded.export")
 	require.Regexp(l.t, fmt.Sprintf(`authenticated +%t\nrules_version +%d`, storedVersion > 1, storedVersion), l.mustRun("verify first.export"))
-	require.Regexp(l.t, `authenticated +true\nrules_version +4`, l.mustRun("verify upgraded.export"))
+	require.Regexp(l.t, `authenticated +true\nrules_version +5`, l.mustRun("verify upgraded.export"))
 	l.mustRun("verify upgraded.export --extends first.export")
 	l.requireRecordedOutputs()
 }
@@ -165,7 +165,7 @@ func checkStoredDevnet(t *testing.T, version int, host string) {
 		require.Equal(t, "after the upgrade", message.Payload)
 	}
 	requireLaterMessage()
-	require.Contains(t, l.readLog(1), "Upgrading this devnet to ledger rules 4")
+	require.Contains(t, l.readLog(1), "Upgrading this devnet to ledger rules 5")
 	l.verifyUpgradedExport(version)
 	requireLaterMessage()
 }

@@ -32,6 +32,7 @@ const (
 	firstReleaseCommit  = "07b094b"
 	secondReleaseCommit = "a889453"
 	thirdReleaseCommit  = "befb9ec"
+	fourthReleaseCommit = "77964582"
 	waitTimeout         = time.Minute
 	nodeCount           = 3
 )
@@ -163,19 +164,19 @@ func (l *ledger) requireAgreement() {
 
 func (l *ledger) activateNewestRules() {
 	l.waitUntil("the activation is accepted", func() bool {
-		_, err := l.runCommand("admin activate-rules 4")
+		_, err := l.runCommand("admin activate-rules 5")
 		return err == nil
 	})
-	l.waitUntil("rules 4 are active", func() bool {
+	l.waitUntil("rules 5 are active", func() bool {
 		var status map[string]any
 		require.NoError(l.t, json.Unmarshal([]byte(l.mustRun("status --json")), &status))
-		return status["rules_version"] == 4.0
+		return status["rules_version"] == 5.0
 	})
 }
 
 // requireRefusal requires that an older release has not opened the directory of node id.
 func (l *ledger) requireRefusal(id int) {
-	l.waitUntil("the older release refuses the directory", func() bool { return strings.Contains(l.readLog(id), "format_version is 4") })
+	l.waitUntil("the older release refuses the directory", func() bool { return strings.Contains(l.readLog(id), "format_version is 5") })
 	require.ErrorContains(l.t, l.nodes[id].GetExitError(), "exit status 1")
 }
 
@@ -228,6 +229,11 @@ func TestRollingUpgradeFromTheThirdRelease(t *testing.T) {
 	checkRollingUpgrade(t, thirdReleaseCommit)
 }
 
+func TestRollingUpgradeFromTheFourthRelease(t *testing.T) {
+	t.Parallel()
+	checkRollingUpgrade(t, fourthReleaseCommit)
+}
+
 // checkRollingUpgrade rolls forward and back, with catch-up in both directions between the releases.
 func checkRollingUpgrade(t *testing.T, releaseCommit string) {
 	released, current := binarytest.BuildRelease(t, releaseCommit), binarytest.Build(t)
@@ -251,7 +257,7 @@ func checkRollingUpgrade(t *testing.T, releaseCommit string) {
 		l.restartNodes(step.binary, step.id)
 		l.requireAgreement()
 	}
-	_, err := l.runCommand("admin activate-rules 4 --members 1.json")
+	_, err := l.runCommand("admin activate-rules 5 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")
 	require.NoError(t, l.newCommand(released, "verify mixed.export --extends released.export").Run())
@@ -274,7 +280,7 @@ func checkRollingUpgrade(t *testing.T, releaseCommit string) {
 	l.restartNodes(current, 1, 2, 3)
 	l.requireAgreement()
 	l.mustRun("export --out upgraded.export")
-	require.Regexp(t, `authenticated +true\nrules_version +4`, l.mustRun("verify upgraded.export --extends mixed.export"))
+	require.Regexp(t, `authenticated +true\nrules_version +5`, l.mustRun("verify upgraded.export --extends mixed.export"))
 	require.Error(t, l.newCommand(released, "verify upgraded.export").Run())
 }
 
@@ -350,7 +356,7 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 		l.requireAgreement()
 	}
 	require.NotContains(t, l.readLog(3), "envelope was ignored")
-	_, err := l.runCommand("admin activate-rules 4 --members 1.json")
+	_, err := l.runCommand("admin activate-rules 5 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")
 	require.NoError(t, l.newCommand(first, "verify mixed.export").Run())

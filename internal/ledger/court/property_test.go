@@ -109,6 +109,7 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 		hasEvidence := false
 		activationStep := rapid.SampledFrom([]int{0, 0, 30, -1}).Draw(t, "activation step")
 		rules4Delay := rapid.SampledFrom([]int{0, 0, 15, 60}).Draw(t, "steps before rules 4")
+		hasRules5 := rapid.Bool().Draw(t, "rules 5")
 		for step := range 60 {
 			for _, f := range []*fixture{original, restored} {
 				if step == activationStep {
@@ -119,6 +120,10 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 					f.ActivateRules3()
 					f.ActivateRules4(false)
 					f.rulesVersion = 4
+					if hasRules5 {
+						f.ActivateRules5()
+						f.rulesVersion = 5
+					}
 					f.applyEffects()
 				}
 			}

@@ -16,7 +16,7 @@ const (
 	followUpJury = apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY
 )
 
-// rules4 is the policy of rules version 4. Skips eject on one proof. Any other loss ejects on two confirmations that no
+// rules4 is the policy of rules versions 4 and 5. Skips eject on one proof. Any other loss ejects on two confirmations that no
 // single outage explains. This file has the life of a case, rules4_admission.go its panels and rules4_verdict.go their
 // outcomes. audit_pool.go has the budget. The checks of accusations and the timeouts are those of rules2.
 type rules4 struct{ *rules2 }
@@ -43,6 +43,9 @@ func (c *Court) ActivateRules4(isUpgrade bool) {
 		}
 	}
 }
+
+// ActivateRules5 selects rules version 5, which keep the policy of rules 4 and its open cases. Rules 4 must be in force.
+func (c *Court) ActivateRules5() { c.rulesVersion = 5 }
 
 // reviseCase lets a conclusive record end a running panel. In the follow-up window it must eject, or the accused could end the jury with one.
 func (c *rules4) reviseCase(openCase *apiv1.Case, _ bool) {

@@ -14,8 +14,6 @@ const (
 	maxJuryPercent = 60
 	// maxCountingSeatMessages buys about twelve misses. More would hardly shorten a jury.
 	maxCountingSeatMessages = 1500
-	// sentinelReserve is the part of the pool that first juries on sentinels' accusations leave.
-	sentinelReserve = wholeBucket * 45 / 100
 	// prepaidPercent of its budget is what a counting jury reserves at its draw, and about what it spends on a dropper.
 	prepaidPercent = 30
 	// instalmentsPerEpoch is the number of parts in which it reserves the rest.
@@ -25,7 +23,9 @@ const (
 func (c *rules4) advanceCases() {
 	c.advancePool()
 	c.reserveInstalments()
-	c.shortenAbsenceJuries()
+	if c.rulesVersion >= 5 {
+		c.shortenAbsenceJuries()
+	}
 	c.endOverdueCases()
 	c.closeUnrepeatedCases()
 	if len(c.pools) > 0 {
@@ -114,9 +114,11 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 		}
 	}
 	hint, seatCount := waiting.SamplingHint, uint64(c.parameters.JurySize)
-	// Each case's two juries spend about two thirds of one budget, and all cases half of the pool, because a wave's first cases
-	// precede the others. The pool may be a third empty before that lowers the budget.
-	fairShare := min(c.getCapacity(), c.convertToMessages(c.getAvailable(c.getFollowUpReserve()))*3/2) * 3 / 4 / seatCount / max(1, caseCount)
+	// Each case's two juries spend about two thirds of one budget. The pool may be a third empty before that lowers the budget.
+	fairShare := min(c.getCapacity(), c.convertToMessages(c.getAvailable(c.getFollowUpReserve()))*3/2) * 3 / 2 / seatCount / max(1, caseCount)
+	if c.rulesVersion >= 5 { // All cases get half of the pool, because a wave's first cases precede the others.
+		fairShare /= 2
+	}
 	count := c.scaleSeatMessages(waiting, min(max(rules.CountingSeatMessages, fairShare), maxCountingSeatMessages))
 	switch {
 	case hint.GetIsMostlyDown(): // Each of its periods fails enough samples.
@@ -233,9 +235,9 @@ func (c *rules4) admitCases() {
 		if request.class == classSuspected && request.seatMessages > rules.LeastCountingSeatMessages {
 			// A sentinel's proof of skips costs a fifth of two juries. A relay with a recent case first waits for a surplus. That
 			// wait has a limit, because its cartel can open such a case.
-			reserve = min(wholeBucket, followUpReserve+sentinelReserve)
+			reserve = min(wholeBucket, followUpReserve+c.getSentinelReserve())
 			if request.countRepeatedSuspicions() > 0 && uint64(c.sealedRound) < request.waiting.QueuedRound+c.countRounds(c.epochLength/4) {
-				reserve = min(wholeBucket, reserve+sentinelReserve)
+				reserve = min(wholeBucket, reserve+c.getSentinelReserve())
 			}
 		}
 		if request.class == classReview && c.isMostlyWatched() {
@@ -334,7 +336,11 @@ func (c *rules4) getFollowUpReserve() uint64 {
 			allCount, dueCount = allCount+count*2/3, dueCount+count/3
 		}
 		if !isLive || panel.Kind != followUpJury {
-			allCount += max(2*count, int64(panel.ReservedMessages)) // A follow-up may be slower, and reports use the pool meanwhile.
+			followUpCount := count * 4 / 3
+			if c.rulesVersion >= 5 { // A follow-up may be slower, and reports use the pool meanwhile.
+				followUpCount = 2 * count
+			}
+			allCount += max(followUpCount, int64(panel.ReservedMessages))
 		}
 		if active.NextPanelKind == followUpJury && active.FollowUpAtMs < int64(c.now.Add(c.epochLength/4)) {
 			dueCount += count
@@ -342,4 +348,12 @@ func (c *rules4) getFollowUpReserve() uint64 {
 	}
 	account := c.getAccount()
 	return c.convertToBillionths(uint64(max(dueCount, c.getBalance()-account.GetWindowBalance(c.budget.Pool.Capacity)+allCount)))
+}
+
+// getSentinelReserve returns the part of the pool that first juries on sentinels' accusations leave.
+func (c *rules4) getSentinelReserve() uint64 {
+	if c.rulesVersion < 5 {
+		return wholeBucket / 3
+	}
+	return wholeBucket * 45 / 100
 }

@@ -93,7 +93,7 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 			c.shortenDeadline(openCase, panel)
 		}
 		// Unless the other seats may eject, they would only delay the next jury.
-		if openCase.SamplingHint != nil && tally.Guilty+tally.ChronicallyUnavailable == 0 && c.selectConfirmation(openCase, panel) != nil {
+		if c.rulesVersion >= 5 && openCase.SamplingHint != nil && tally.Guilty+tally.ChronicallyUnavailable == 0 && c.selectConfirmation(openCase, panel) != nil {
 			panel.DeadlineRound = min(panel.DeadlineRound, uint64(c.sealedRound)+c.countRounds(c.epochLength/20+minVotingPeriod))
 		}
 	case tally.countAdverse() >= rules.ConfirmingSeats:
@@ -166,13 +166,13 @@ func (c *rules4) confirmLoss(openCase *apiv1.Case, panel *apiv1.Panel) {
 	}
 }
 
-// endExcusedJury replaces a follow-up jury that has met a shared outage, once in a case and T/5 later. Each further jury would be
+// endExcusedJury replaces a follow-up jury that has met a shared outage, once in a case and T/5 later, from rules 5 on. Each further jury would be
 // one more chance to overlook that outage.
 func (c *rules4) endExcusedJury(openCase *apiv1.Case, panel *apiv1.Panel) {
 	isRepeat := slices.ContainsFunc(openCase.Panels[:len(openCase.Panels)-1], func(earlier *apiv1.Panel) bool {
 		return earlier.Downtime != nil && c.selectConfirmation(openCase, earlier) == nil
 	})
-	if isRepeat || panel.Kind != followUpJury || len(openCase.Panels) >= maxPanelsPerCase {
+	if c.rulesVersion < 5 || isRepeat || panel.Kind != followUpJury || len(openCase.Panels) >= maxPanelsPerCase {
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_UNPAID)
 		return
 	}

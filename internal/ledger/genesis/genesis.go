@@ -15,9 +15,9 @@ import (
 
 const (
 	// FormatVersion is the version of a new genesis, and of the ledger rules that its network starts with.
-	FormatVersion = 4
+	FormatVersion = 5
 	// MaxFormatVersion is the highest version that this release reads.
-	MaxFormatVersion = 4
+	MaxFormatVersion = 5
 	// MaxSupply bounds the sum of all balances, so that no sum of amounts overflows, signed or not.
 	MaxSupply protocol.Amount = math.MaxInt64
 )

@@ -34,7 +34,7 @@ func TestVersion1FileOpens(t *testing.T) {
 
 func TestValidateNamesTheInvalidField(t *testing.T) {
 	for expected, alter := range map[string]func(*apiv1.Genesis){
-		"format_version is 5":    func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion + 1 },
+		"format_version is 6":    func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion + 1 },
 		"admin_key":              func(g *apiv1.Genesis) { g.AdminKey = nil },
 		"parameters are missing": func(g *apiv1.Genesis) { g.Parameters = nil },
 		"round_ms is 0":          func(g *apiv1.Genesis) { g.Parameters.RoundMs = 0 },

@@ -134,7 +134,9 @@ func TestRandomHistoriesRestoreAndReconcile(t *testing.T) {
 				case 400 + seed*37%300:
 					ledger.activateRules(3)
 				case 700 + seed*37%100:
-					ledger.activateRules(4)
+					ledger.activateRules(uint32(4 + seed%2))
+				case 800 + seed*37%50:
+					ledger.activateRules(5)
 				}
 				workload.RunRound()
 			}

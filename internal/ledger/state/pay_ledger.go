@@ -22,8 +22,14 @@ func (s *State) newPayRules() pay.Rules {
 // activateEvidence converts the pay records of rules 3.
 func (s *State) activateEvidence() {
 	ended, activated := legacy.New(payLedger{s}, 3), evidence.New(payLedger{s})
+	if s.GetRequiredRulesVersion() < 5 { // The conversion that ends at rules 4 is released, and drops the time below.
+		activated.Activate(ended.TakeOpenTenures())
+		s.pay = activated
+		return
+	}
 	startMs, endMs, wasDelayed := ended.FindExcusedDelay()
-	activated.Activate(ended.TakeOpenTenures())
+	undecided := ended.ListUndecidedTime()
+	activated.Activate(append(ended.TakeOpenTenures(), undecided...))
 	// Rules 4 excuse no keepalive, so the delay becomes an outage, which the publishers report. No time is paid before epoch 1.
 	if wasDelayed && s.header.Epoch > 1 {
 		activated.RecordOutage(startMs, endMs)

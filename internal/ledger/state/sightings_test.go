@@ -277,7 +277,7 @@ func TestLedgerOutageAtTheActivationIsNoRelaysUnpaidTime(t *testing.T) {
 		for duration := 6 * time.Second; duration <= 46*time.Second; duration += 4 * time.Second {
 			for _, reconnectDelay := range []time.Duration{0, 4 * time.Second} {
 				network := populateAndLaunch(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 6, newOrder("quotes", 5, 600, 1<<30))
-				network.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
+				network.MustSubmit(admin, &apiv1.ActivateRules{Version: 5})
 				network.AdvanceTime(epochLength - lead)
 				start := network.GetTime()
 				runLedgerOutage(network, duration)
@@ -303,7 +303,7 @@ func TestLedgerOutageAtTheActivationIsNoRelaysUnpaidTime(t *testing.T) {
 func TestLedgerOutageAtTheActivationPaysNoStoppedRelay(t *testing.T) {
 	const lead = 16 * time.Second
 	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, lastLegacyVersion), 5)
-	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 4})
+	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 5})
 	network.AdvanceTime(epochLength - lead)
 	network.Silent[1] = true
 	runLedgerOutage(network, 34*time.Second)

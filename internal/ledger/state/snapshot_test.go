@@ -53,10 +53,12 @@ func TestVersion2SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 2) }
 
 func TestVersion3SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 3) }
 
-// Version 4 is unreleased, so its snapshot has no fixture.
-func TestVersion4SnapshotOpens(t *testing.T) {
+func TestVersion4SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 4) }
+
+// Version 5 is unreleased, so its snapshot has no fixture.
+func TestVersion5SnapshotOpens(t *testing.T) {
 	initial, snapshot := createSnapshot(t)
-	checkSnapshot(t, 4, initial, snapshot)
+	checkSnapshot(t, 5, initial, snapshot)
 }
 
 func checkSnapshotFixture(t *testing.T, version int) {
@@ -94,9 +96,9 @@ func alterSnapshot(t *testing.T, snapshot []byte, alter func(*statepb.SnapshotRe
 func TestInvalidSnapshotIsRefused(t *testing.T) {
 	initial, snapshot := createSnapshot(t)
 	for expected, alter := range map[string]func(*statepb.SnapshotRecord){
-		"format_version is 5": func(r *statepb.SnapshotRecord) {
+		"format_version is 6": func(r *statepb.SnapshotRecord) {
 			if preamble := r.GetPreamble(); preamble != nil {
-				preamble.FormatVersion = 5
+				preamble.FormatVersion = 6
 			}
 		},
 		"genesis supply is": func(r *statepb.SnapshotRecord) {

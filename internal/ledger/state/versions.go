@@ -10,10 +10,10 @@ import (
 )
 
 // MaxRulesVersion is the highest version of the ledger rules that this release implements.
-const MaxRulesVersion = 4
+const MaxRulesVersion = 5
 
 // ruleSet has the differences between the versions of the ledger rules. The rest of the package is one engine for all
-// of them. A mechanism that rules 4 replace is selected by version, and adds no flag. A released version never changes, because
+// of them. A mechanism that rules 4 or 5 replace is selected by version, and adds no flag. A released version never changes, because
 // stored histories are replayed through it; for version 1 that includes the text of each rejection.
 type ruleSet struct {
 	version uint32
@@ -190,8 +190,14 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.maxRelayID = math.MaxUint32
 		rules.maxRequestCount = maxRequestCount
 		rules.activate = (*State).activateRules4
-		rules.parseTransaction = transaction.ParseStrictly
+		rules.parseTransaction = transaction.ParseAsVersion4
 		rules.excusesOverload = false
+		return rules
+	case 5:
+		rules := getRuleSet(4)
+		rules.version = 5
+		rules.activate = (*State).activateRules5
+		rules.parseTransaction = transaction.ParseStrictly
 		return rules
 	}
 	return nil
@@ -250,12 +256,12 @@ func (s *State) activateScheduledRules() {
 	if version == 0 || s.beaconState != nil && !beacon.IsUpgradeComplete(s.beaconState) {
 		return
 	}
-	s.header.NextRulesVersion = 0
 	for s.rules.version < version {
 		activation := &apiv1.RulesActivation{Version: s.rules.version + 1, Epoch: s.header.Epoch}
 		s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RulesActivated{RulesActivated: activation}})
 		s.activateNextRules()
 	}
+	s.header.NextRulesVersion = 0
 }
 
 func (s *State) activateNextRules() {
@@ -280,4 +286,9 @@ func (s *State) activateRules4() {
 	s.activateEvidence()
 	s.activateCourtRules4()
 	s.dateClosedStreams()
+}
+
+// activateRules5 converts a state of rules 4.
+func (s *State) activateRules5() {
+	s.court.ActivateRules5()
 }

@@ -85,10 +85,32 @@ var version3Fields = map[protoreflect.Name][]protowire.Number{
 	"WithholdingClaim":     {20},
 }
 
-// GetFirstVersion returns the first version of the rules that knows field. A field that no table lists needs rules 4.
+// version4Fields lists the field numbers that rules 4 added. It never changes.
+var version4Fields = map[protoreflect.Name][]protowire.Number{
+	"Audience":          {80},
+	"CastVote":          {70},
+	"ChargeAuditBudget": {1, 2},
+	"DowntimePeriod":    {70},
+	"EndedRun":          {1, 2},
+	"Revocation":        {1, 2, 3, 4},
+	"RevokeAccounts":    {1, 2, 3},
+	"RunEnd":            {1, 2, 3, 4, 5},
+	"RunStart":          {1, 2, 3, 4, 5},
+	"RunUpdate":         {1, 2, 3, 4},
+	"SamplingHint":      {70},
+	"SetBudget":         {1, 2},
+	"SetMaintenance":    {110},
+	"SponsorServices":   {80},
+	"StreamSettings":    {60},
+	"StreamUpdate":      {60},
+	"TransactionBody":   {60, 80, 90, 100},
+	"UpdateRuns":        {1},
+}
+
+// GetFirstVersion returns the first version of the rules that knows field. A field that no table lists needs rules 5.
 func GetFirstVersion(field protoreflect.FieldDescriptor) uint32 {
 	version := uint32(1)
-	for _, fields := range []map[protoreflect.Name][]protowire.Number{version1Fields, version2Fields, version3Fields} {
+	for _, fields := range []map[protoreflect.Name][]protowire.Number{version1Fields, version2Fields, version3Fields, version4Fields} {
 		if slices.Contains(fields[field.ContainingMessage().Name()], field.Number()) {
 			break
 		}
@@ -237,6 +259,9 @@ func ParseAsVersion2(checked Checked) (Checked, error) { return parseAsVersion(c
 
 // ParseAsVersion3 is the same for rules 3.
 func ParseAsVersion3(checked Checked) (Checked, error) { return parseAsVersion(checked, 3) }
+
+// ParseAsVersion4 is the same for rules 4.
+func ParseAsVersion4(checked Checked) (Checked, error) { return parseAsVersion(checked, 4) }
 
 func parseAsVersion(checked Checked, version uint32) (Checked, error) {
 	required := checked.usage.requiredVersion

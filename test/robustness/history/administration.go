@@ -93,7 +93,7 @@ func checkActivation(h *History, report reportFunc) {
 			report("record %d activates rules, but ends no epoch", index)
 		}
 	}
-	if version := h.Final.Status.GetRulesVersion(); version != 4 || activationCount > 1 || (activationCount == 1) != h.IsUpgraded {
+	if version := h.Final.Status.GetRulesVersion(); version != 5 || activationCount > 1 || (activationCount == 1) != h.IsUpgraded {
 		report("rules_version is %d after %d activations; the network began under rules 1: %t", version, activationCount, h.IsUpgraded)
 	}
 }

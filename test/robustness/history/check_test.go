@@ -89,7 +89,7 @@ func newValidHistory() *History {
 			{Stream: "s", SubscribedAt: 65 * time.Second, ResumedAfter: &Delivery{2, 2, 0, 1, 1}, Deliveries: []Delivery{{66 * time.Second, 50, 1, 0, 1}, {66 * time.Second, 51, 1, 1, 1}}},
 		},
 		Final: &FinalState{
-			Status:   &apiv1.NetworkStatus{RulesVersion: 4, TimeMs: 25_000, SettledEpoch: 2, Treasury: 3, Burned: 4},
+			Status:   &apiv1.NetworkStatus{RulesVersion: 5, TimeMs: 25_000, SettledEpoch: 2, Treasury: 3, Burned: 4},
 			Balances: []uint64{67},
 			Relays: []*apiv1.Relay{
 				{Id: 1, Stake: 40, Bond: 21, HeldPay: 20, TotalPaid: 20},

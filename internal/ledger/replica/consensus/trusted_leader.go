@@ -6,10 +6,12 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 )
 
-// Raft believes every peer. Under rules 4 a replica with a live leader believes only that leader about terms and the log, so
+// Raft believes every peer. Under rules 5 a replica with a live leader believes only that leader about terms and the log, so
 // no follower can end a leadership. That only drops messages, which Raft tolerates. journal/lying-follower.md has the argument.
 
 const (
+	// trustedLeaderMachineVersion is the first version whose releases all sign their claims and announce their successors.
+	trustedLeaderMachineVersion = 5
 	// reelectionDelayTicks includes a whole quorum check, so a leader that outlasts it has not been replaced.
 	reelectionDelayTicks = 2*electionTicks + 1
 	// maxTermStep keeps a follower from exhausting the terms. A correct one is ahead by a few failed elections.
@@ -28,7 +30,7 @@ type trustState struct {
 // isTrusted reports whether this replica takes the unproven word of member id.
 func (c *Core) isTrusted(id uint64) bool {
 	hasLiveLeader := c.isLeading() || c.tickCount < c.trust.endTick
-	return !hasLiveLeader || id == c.trust.leaderID || id == c.trust.successorID || c.membership.requirements.MachineVersion < signedBatchMachineVersion
+	return !hasLiveLeader || id == c.trust.leaderID || id == c.trust.successorID || c.membership.requirements.MachineVersion < trustedLeaderMachineVersion
 }
 
 func (c *Core) trustLeader(id uint64) {

@@ -20,10 +20,10 @@ const lyingMemberBug = "member-that-breaks-raft-stops-the-ledger"
 // newRules4Harness is newHarness for a ledger that requires rules 4.
 func newRules4Harness(t testing.TB, size uint64) *harness {
 	h := newHarness(t, size)
-	h.requiredVersion, h.adjustConfig = signedBatchMachineVersion, func(config *Config) { config.MachineVersion = signedBatchMachineVersion }
+	h.requiredVersion, h.adjustConfig = trustedLeaderMachineVersion, func(config *Config) { config.MachineVersion = trustedLeaderMachineVersion }
 	for _, r := range h.replicas {
 		h.adjustConfig(&r.config)
-		r.disk.Requirements.MachineVersion = signedBatchMachineVersion
+		r.disk.Requirements.MachineVersion = trustedLeaderMachineVersion
 	}
 	h.propose(1, "activate")
 	h.requireAppliedEverywhere("activate")

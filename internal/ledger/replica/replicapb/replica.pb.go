@@ -267,7 +267,7 @@ type Claim struct {
 	MemberId    uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The member's signature of the other fields. Rules 4.
+	// The member's signature of the other fields. Rules 5.
 	Signature     []byte `protobuf:"bytes,110,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -420,7 +420,7 @@ type Hello struct {
 	SnapshotOffer *Envelope `protobuf:"bytes,3,opt,name=snapshot_offer,json=snapshotOffer,proto3" json:"snapshot_offer,omitempty"`
 	// The newest one that the acceptor has issued to the dialer.
 	Introduction *Introduction `protobuf:"bytes,4,opt,name=introduction,proto3" json:"introduction,omitempty"`
-	// The others that the dialer holds and that fit, without the member and the lineage, which are those of introduction. Rules 4.
+	// The others that the dialer holds and that fit, without the member and the lineage, which are those of introduction. Rules 5.
 	HeldIntroductions []*Introduction `protobuf:"bytes,110,rep,name=held_introductions,json=heldIntroductions,proto3" json:"held_introductions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -525,10 +525,10 @@ type Envelope struct {
 	// With snapshot_term: the recipient writes the StateDigest of the records that it has, and TransferSteps follow instead
 	// of a snapshot file. Only a recipient with machine version 4 or later gets it.
 	SendsRecords bool `protobuf:"varint,110,opt,name=sends_records,json=sendsRecords,proto3" json:"sends_records,omitempty"`
-	// The signature of the sender's Claim. Rules 4.
+	// The signature of the sender's Claim. Rules 5.
 	ClaimSignature []byte `protobuf:"bytes,113,opt,name=claim_signature,json=claimSignature,proto3" json:"claim_signature,omitempty"`
 	// With introduction or fork_evidence: those that the members have issued to the sender, or to the holder that has
-	// shown it the fork. The recipient's own one proves to it a membership that it has lost. Rules 4.
+	// shown it the fork. The recipient's own one proves to it a membership that it has lost. Rules 5.
 	HeldIntroductions []*Introduction `protobuf:"bytes,114,rep,name=held_introductions,json=heldIntroductions,proto3" json:"held_introductions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -823,7 +823,7 @@ type Envelope_StateAttestation struct {
 }
 
 type Envelope_SuccessorId struct {
-	// The sender leads, and is transferring the leadership to this member. Rules 4.
+	// The sender leads, and is transferring the leadership to this member. Rules 5.
 	SuccessorId uint64 `protobuf:"varint,112,opt,name=successor_id,json=successorId,proto3,oneof"`
 }
 

@@ -26,7 +26,10 @@ func (s *Rules) BeginSeal(nowMs int64) {
 // RecordOutage precedes the state's listing of the time from startMs up to endMs as unobserved. The relays have a grace to reconnect.
 func (s *Rules) RecordOutage(startMs, endMs int64) {
 	s.addGap(startMs, endMs+s.graceMs, endMs)
-	startMs, endMs = max(startMs, s.ledger.GetUnobservedEndMs()), min(endMs, s.getEpochStartMs(s.header.Epoch))
+	endMs = min(endMs, s.getEpochStartMs(s.header.Epoch))
+	if max(s.header.RulesVersion, s.header.NextRulesVersion) >= 5 { // An earlier call has corrected the time that is already listed.
+		startMs = max(startMs, s.ledger.GetUnobservedEndMs())
+	}
 	for r := range s.ledger.IterateRelays() {
 		if !r.IsTracked() || r.Record.Absent {
 			continue

@@ -21,6 +21,16 @@ func (s *Rules) FindExcusedDelay() (startMs, endMs int64, isFound bool) {
 	return startMs, endMs, startMs < endMs
 }
 
+// ListUndecidedTime returns the time of each relay that only its next keepalive would decide, whether or not it held a position.
+func (s *Rules) ListUndecidedTime() (tenures []pay.OpenTenure) {
+	for r := range s.ledger.IterateRelays() {
+		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
+			tenures = append(tenures, pay.OpenTenure{RelayID: r.Record.Id, Times: timeset.New(undecided.Period.StartMs, undecided.Period.EndMs)})
+		}
+	}
+	return tenures
+}
+
 // TakeOpenTenures ends these rules between two epochs. It returns the time that they could still have paid, and clears their fields.
 func (s *Rules) TakeOpenTenures() (tenures []pay.OpenTenure) {
 	var outages timeset.Set
@@ -53,7 +63,6 @@ func (s *Rules) TakeOpenTenures() (tenures []pay.OpenTenure) {
 		// No payment has listed this time as unpaid yet. The next one does, less the part that it pays.
 		for _, undecided := range slices.Concat(r.ExcusedTime, r.Undecided) {
 			r.CarriedUnpaidMs += undecided.Period.EndMs - undecided.Period.StartMs
-			tenures = append(tenures, pay.OpenTenure{RelayID: r.Record.Id, Times: timeset.New(undecided.Period.StartMs, undecided.Period.EndMs)})
 		}
 		r.ExcusedTime, r.Undecided, r.ReclaimableTime = nil, nil, nil
 		r.ClockAtMs, r.ExcusedUntilMs, r.AwaitsContact = 0, 0, false
