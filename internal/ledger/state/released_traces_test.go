@@ -22,11 +22,11 @@ import (
 type trace struct {
 	Genesis []byte      `json:"genesis"`
 	Calls   []traceCall `json:"calls"`
-	// Digest is the result of computeDigest at the third release.
+	// Digest is the result of computeDigest at the release that recorded the trace.
 	Digest string `json:"digest"`
 }
 
-// traceCall sets one of Body, Presence, SealAfterMs, Reveal and IsInterruption.
+// traceCall sets one of Body, Presence, Sighted, Sightings, RestoredAt, SealAfterMs, Reveal and IsInterruption.
 type traceCall struct {
 	Signer   []byte `json:"signer"`
 	Body     []byte `json:"body"`
@@ -35,6 +35,11 @@ type traceCall struct {
 		Date      *apiv1.ReportDate         `json:"date"`
 		Downtimes []*apiv1.ReportedDowntime `json:"downtimes"`
 	} `json:"presence"`
+	// Sighted lists the relays that every member has heard from. Sightings is the report of MemberID alone.
+	Sighted     *[]protocol.RelayID `json:"sighted"`
+	Sightings   *[]byte             `json:"sightings"`
+	MemberID    protocol.ReplicaID  `json:"member_id"`
+	RestoredAt  *protocol.Timestamp `json:"restored_at_ms"`
 	SealAfterMs *protocol.Timestamp `json:"seal_after_ms"`
 	// Reveal is the randomness. An empty one stands for the SHA-256 of the round in decimal.
 	Reveal         *[]byte `json:"reveal"`
@@ -58,6 +63,17 @@ func (call traceCall) applyTo(t *testing.T, current *state.State) state.Outcome 
 		return state.Outcome{Unchanged: true}
 	case call.Presence != nil:
 		return current.RecordDatedPresence(call.Presence.RelayIDs, call.Presence.Date, call.Presence.Downtimes...)
+	case call.Sighted != nil:
+		return current.RecordPresence(*call.Sighted)
+	case call.Sightings != nil:
+		report := new(apiv1.Sightings)
+		require.NoError(t, report.UnmarshalVT(*call.Sightings))
+		outcome, err := current.RecordSightings(call.MemberID, report)
+		outcome.Unchanged = err != nil
+		return outcome
+	case call.RestoredAt != nil:
+		current.RecordRestore(*call.RestoredAt)
+		return state.Outcome{Unchanged: true}
 	case call.SealAfterMs != nil:
 		return current.SealRound(current.GetTime() + *call.SealAfterMs)
 	case call.Reveal != nil:
