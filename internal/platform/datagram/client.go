@@ -60,7 +60,7 @@ func (e Exchange) Run(ctx context.Context, socket net.Conn) ([]byte, error) {
 	c, startedAt := &conversation{socket: socket}, time.Now()
 	_, _ = rand.Read(c.id[:]) // It never fails.
 	var offer *parsedOffer
-	if err := c.sendPacket(newPacket(typeHello, c.id, helloSize-headerSize)[:helloSize], time.Time{}, func(packetType byte, body []byte) (bool, error) {
+	if err := c.sendPacket(append(newPacket(typeHello, c.id, helloSize-headerSize), clientVersion)[:helloSize], time.Time{}, func(packetType byte, body []byte) (bool, error) {
 		if packetType == typeOffer {
 			offer = parseOffer(bytes.Clone(body))
 		}
@@ -76,12 +76,15 @@ func (e Exchange) Run(ctx context.Context, socket net.Conn) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var response partialResponse
+	response := partialResponse{conversation: c}
 	for wait, delay := offer.ExpectedWait, GetRetransmitDelay(offer.Delay); ; wait, delay = 0, retry.AddJitter(2*delay) {
+		response.hasNewPart, response.hasEnd = false, false
 		if err := c.sendPacket(request, time.Now().Add(wait+delay), response.addPacket); err == nil {
 			break
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, err
+		} else if response.hasEnd && !response.hasNewPart {
+			return nil, ErrUndeliverable
 		}
 	}
 	responseCipher, err := newResponseCipher(sender.Export)
@@ -143,14 +146,22 @@ func (e Exchange) sealRequest(id exchangeID, offer *parsedOffer) (packet []byte,
 }
 
 // partialResponse collects the parts of a response, over all of its transmissions.
-type partialResponse struct{ parts [][]byte }
+type partialResponse struct {
+	*conversation
+	parts [][]byte
+	// hasNewPart and hasEnd describe the answers to the latest transmission of the request.
+	hasNewPart, hasEnd bool
+}
 
 func (r *partialResponse) addPacket(packetType byte, body []byte) (isComplete bool, err error) {
 	switch {
 	case packetType == typeDecline:
 		return false, ErrDeclined
-	case packetType == typeBusy && len(body) == overload.DurationSize: // A part with a damaged type is longer.
-		return false, &overload.BusyError{RetryDelay: overload.ParseDuration(body)}
+	case packetType == typeBusy:
+		return false, parseBusyPacket(r.id, body)
+	case packetType == typeEnd && !r.hasEnd:
+		r.hasEnd = true
+		return false, r.socket.SetReadDeadline(time.Now().Add(minRetransmitDelay)) // It may have overtaken a part.
 	case packetType != typePart || len(body) <= 2:
 		return false, nil
 	}
@@ -161,6 +172,7 @@ func (r *partialResponse) addPacket(packetType byte, body []byte) (isComplete bo
 	if index >= count || count != len(r.parts) {
 		return false, fmt.Errorf("the server has sent part %d of %d, expected one of %d", index, count, len(r.parts))
 	}
+	r.hasNewPart = r.hasNewPart || r.parts[index] == nil
 	r.parts[index] = bytes.Clone(body[2:])
 	return !slices.ContainsFunc(r.parts, func(part []byte) bool { return part == nil }), nil
 }

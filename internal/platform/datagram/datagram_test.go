@@ -17,11 +17,10 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/datagram"
 	"github.com/streamjury/streamjury/internal/platform/datagram/datagramtest"
 	"github.com/streamjury/streamjury/internal/platform/overload"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const (
-	typeHello, typeOffer, typeRequest, typePart, typeBusy, typeDecline = 0xf1, 0xf2, 0xf3, 0xf4, 0xf5, 0xf6
+	typeHello, typeOffer, typeRequest, typePart, typeBusy, typeDecline, typeEnd = 0xf1, 0xf2, 0xf3, 0xf4, 0xf5, 0xf6, 0xf7
 
 	token = "a secret token"
 )
@@ -159,15 +158,30 @@ func TestDamagedRefusalStatesNoLongerDelay(t *testing.T) {
 			if packet.Content[0] == typeBusy {
 				packet.Content[9] ^= 0x80
 			}
-			return packet.Content[0] != typePart
+			return packet.Content[0] != typePart && packet.Content[0] != typeEnd
 		})
 		_, err := f.runExchange(t)
-		var violation error
-		if refusal := overload.FindRefusal(err); refusal != nil && refusal.RetryDelay > time.Second {
-			violation = refusal
-		}
-		expectedfailure.Require(t, "damaged-refusal-delays-join", violation, "retry in 3m")
+		require.NotEmpty(t, f.listPackets(typeBusy))
+		require.Error(t, err)
+		require.Nil(t, overload.FindRefusal(err))
 	})
+}
+
+// A client without a version accepts only a refusal of 11 bytes, and a server without versions sends only that.
+func TestRefusalHasAChecksumFromVersionOneOn(t *testing.T) {
+	for version, expectedSize := range []int{11, 15} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, 1, func(packet *datagramtest.Packet) bool {
+				if packet.Content[0] == typeHello {
+					packet.Content[9] = byte(version)
+				}
+				return packet.Content[0] != typePart && packet.Content[0] != typeEnd
+			})
+			_, err := f.runExchange(t)
+			require.Equal(t, &overload.BusyError{RetryDelay: time.Second}, err)
+			require.Len(t, f.listPackets(typeBusy)[0].Content, expectedSize)
+		})
+	}
 }
 
 func TestNoAlteredByteGivesAWrongResponse(t *testing.T) {

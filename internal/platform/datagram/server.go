@@ -93,11 +93,11 @@ func (s Server) generateKey() (*serverKey, error) {
 }
 
 // computeCookie returns what only the receiver of an offer at client knows.
-func (k *serverKey) computeCookie(client netip.AddrPort, id exchangeID) cookie {
+func (k *serverKey) computeCookie(client netip.AddrPort, id exchangeID, version byte) cookie {
 	buffer, _ := client.AppendBinary(append(make([]byte, 0, 2*sha256.Size), id[:]...)) // It never fails.
 	k.cookieHash.Reset()
-	k.cookieHash.Write(buffer)
-	return cookie(k.cookieHash.Sum(buffer[:0]))
+	k.cookieHash.Write(append(buffer, version))
+	return cookie(k.cookieHash.Sum(append(buffer[:0], version)))
 }
 
 // runningServer is a Server with its socket.
@@ -157,7 +157,10 @@ func (s *runningServer) sendPacket(client netip.AddrPort, packet []byte) {
 func (s *runningServer) handlePacket(ctx context.Context, client netip.AddrPort, packet []byte) {
 	switch id := exchangeID(packet[1:]); packet[0] {
 	case typeHello:
-		offered := s.keys[0].computeCookie(client, id)
+		if len(packet) == headerSize {
+			return
+		}
+		offered := s.keys[0].computeCookie(client, id, packet[headerSize])
 		offer := overload.AppendDuration(append(newPacket(typeOffer, id, helloSize), offered[:]...), s.SelectQueue("").GetExpectedWait())
 		if offer = append(append(offer, s.keys[0].signed...), s.GetCredential()...); len(offer) <= len(packet) {
 			s.sendPacket(client, offer)
@@ -190,7 +193,7 @@ func (r *request) parse(packet []byte) bool {
 
 func (s *runningServer) queueRequest(ctx context.Context, received *request) {
 	keyIndex := slices.IndexFunc(s.keys, func(key *serverKey) bool {
-		expected := key.computeCookie(received.client, received.id)
+		expected := key.computeCookie(received.client, received.id, received.cookie.getClientVersion())
 		return hmac.Equal(expected[:], received.cookie[:])
 	})
 	if keyIndex < 0 { // The server has restarted, or the client's address has changed.
@@ -205,7 +208,7 @@ func (s *runningServer) queueRequest(ctx context.Context, received *request) {
 			defer s.endRequest(key, received.cookie)
 			switch {
 			case refusal != nil:
-				s.sendPacket(received.client, newBusyPacket(received.id, refusal.RetryDelay))
+				s.sendPacket(received.client, newBusyPacket(received.id, received.cookie.getClientVersion(), refusal.RetryDelay))
 			case ctx.Err() == nil && s.answerRequest(ctx, key, received) == nil:
 				s.sendResponse(received)
 			default:
@@ -260,12 +263,15 @@ func (s *runningServer) answerRequest(ctx context.Context, key *serverKey, recei
 func (s *runningServer) sendResponse(received *request) {
 	response, isCached := s.responses.Peek(received.cookie)
 	if !isCached || response.sendCount.Add(1) > maxSendCount { // The client then starts a new exchange.
-		s.sendPacket(received.client, newBusyPacket(received.id, minRetransmitDelay))
+		s.sendPacket(received.client, newBusyPacket(received.id, received.cookie.getClientVersion(), minRetransmitDelay))
 		return
 	}
 	parts, header := slices.Collect(slices.Chunk(response.content, maxPartSize)), newPacket(typePart, received.id, maxPacketSize-headerSize)
 	for offset := range parts {
 		index := (int(response.sendCount.Load()) + offset) % len(parts)
 		s.sendPacket(received.client, append(append(header, byte(index), byte(len(parts))), parts[index]...))
+	}
+	if response.sendCount.Load() >= markedCopyNumber { // The client can then tell lost parts from a wait in the queue.
+		s.sendPacket(received.client, newPacket(typeEnd, received.id, 0))
 	}
 }

@@ -27,6 +27,9 @@ type datagramPath struct {
 	// blockedAt is when an issuer last answered by TLS, and had left an earlier datagram unanswered.
 	blockedAt atomic.Pointer[time.Time]
 	slowOffer atomic.Pointer[slowOffer]
+	// overdueTime sums, since the last answer to a request, how long abandoned ones had waited past their expected wait. It
+	// shortens the next wait, so that callers with a short timeout reach TLS too.
+	overdueTime atomic.Int64
 }
 
 // slowOffer took longer than tlsDelay. It shows that datagrams pass, and that a crowd may have filled the issuers' link, which TLS would only keep so.
@@ -135,7 +138,7 @@ func (a datagramAttempt[Response]) runBothTransports(ctx context.Context) (*Resp
 			case tlsResults != nil:
 			case refusal != nil:
 				return nil, refusal
-			case errors.Is(result.err, net.ErrClosed): // No answer has followed the offer.
+			case errors.Is(result.err, net.ErrClosed) || errors.Is(result.err, datagram.ErrUndeliverable): // No answer has followed the offer.
 				tlsResults = a.startFallback(ctx)
 			default:
 				return a.sendByTLS(ctx)
@@ -168,6 +171,7 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 	offered, results := make(chan struct{}), make(chan attemptResult[Response], 1)
 	exchangeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var timer *time.Timer
+	var dueAt time.Time
 	exchange := datagram.Exchange{Request: a.request, Label: getRenewalPass(ctx), MaxWait: datagram.MaxWait}
 	if exchange.Label != "" {
 		exchange.MaxWait = overload.MaxSilentWait
@@ -181,7 +185,9 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 		}
 		if err = errors.Join(err, ctx.Err()); err == nil {
 			// A request that is lost is repeated after the expected wait, and then has to wait again.
-			timeout := offer.ExpectedWait + datagram.GetRetransmitDelay(offer.Delay) + exchange.MaxWait + requestTimeout
+			remaining := max(0, exchange.MaxWait+requestTimeout-time.Duration(a.pool.datagrams.overdueTime.Load()))
+			timeout := offer.ExpectedWait + datagram.GetRetransmitDelay(offer.Delay) + remaining
+			dueAt = time.Now().Add(offer.ExpectedWait)
 			extendOwnTimeout(ctx, timeout)
 			timer = time.AfterFunc(timeout, cancel)
 			close(offered)
@@ -193,6 +199,11 @@ func (a datagramAttempt[Response]) startExchange(ctx context.Context) (_ <-chan 
 		if timer != nil {
 			timer.Stop()
 			extendOwnTimeout(ctx, 0)
+			if errors.Is(err, net.ErrClosed) && ctx.Err() != nil {
+				a.pool.datagrams.overdueTime.Add(int64(max(0, time.Since(dueAt))))
+			} else {
+				a.pool.datagrams.overdueTime.Store(0)
+			}
 		}
 		results <- attemptResult[Response]{response, err}
 	}()

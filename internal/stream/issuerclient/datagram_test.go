@@ -25,7 +25,6 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // stubIssuer names the transport in each result's error message. It is also its own TCP listener.
@@ -92,6 +91,9 @@ func (s *stubIssuer) requestTicket(ctx context.Context, pool *Pool, address, tok
 	return result.GetErrorMessage(), err
 }
 
+// typeRequest is the first byte of the packet that follows an offer.
+const typeRequest = 0xf3
+
 func TestTLSFollowsEveryFailureOfADatagram(t *testing.T) {
 	type outcome struct {
 		transportName string
@@ -105,13 +107,13 @@ func TestTLSFollowsEveryFailureOfADatagram(t *testing.T) {
 		tokenSize               int
 		expected, expectedLater outcome
 	}{
-		"none":                            {tokenSize: 1000, expected: byDatagram, expectedLater: byDatagram},
-		"a long token":                    {tokenSize: 1100, expected: byTLS, expectedLater: byTLS},
-		"a proxy without UDP":             {udpReplacement: "error", expected: byTLS, expectedLater: byTLS},
-		"a Dial that ignores network":     {udpReplacement: "tcp", expected: byTLS, expectedLater: byTLS},
-		"another server at the port":      {hasOtherKey: true, expected: byTLS, expectedLater: byTLS},
-		"a firewall":                      {drops: func(*datagramtest.Packet) bool { return true }, expected: outcome{"tls", time.Second}, expectedLater: byTLS},
-		"a path that drops large packets": {drops: func(p *datagramtest.Packet) bool { return len(p.Content) > 1000 }, expected: outcome{"tls", 26 * time.Second}, expectedLater: byTLS},
+		"none":                          {tokenSize: 1000, expected: byDatagram, expectedLater: byDatagram},
+		"a long token":                  {tokenSize: 1100, expected: byTLS, expectedLater: byTLS},
+		"a proxy without UDP":           {udpReplacement: "error", expected: byTLS, expectedLater: byTLS},
+		"a Dial that ignores network":   {udpReplacement: "tcp", expected: byTLS, expectedLater: byTLS},
+		"another server at the port":    {hasOtherKey: true, expected: byTLS, expectedLater: byTLS},
+		"a firewall":                    {drops: func(*datagramtest.Packet) bool { return true }, expected: outcome{"tls", time.Second}, expectedLater: byTLS},
+		"a path that drops the request": {drops: func(p *datagramtest.Packet) bool { return p.Content[0] == typeRequest }, expected: outcome{"tls", 26 * time.Second}, expectedLater: byTLS},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -250,12 +252,31 @@ func TestTLSSoonFollowsLostAnswers(t *testing.T) {
 		defer pool.Close()
 		_, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
 		require.NoError(t, err)
-		var violation error
-		if elapsed := time.Since(startedAt); elapsed > requestTimeout {
-			violation = fmt.Errorf("the ticket took %v, expected at most %v", elapsed, requestTimeout)
-		}
-		expectedfailure.Require(t, "lost-answers-delay-tls", violation, "the ticket took 26")
+		require.LessOrEqual(t, time.Since(startedAt), requestTimeout)
+		time.Sleep(time.Minute)
+		startedAt = time.Now()
+		transportName, err := issuer.requestTicket(t.Context(), pool, "issuer:1", "")
+		require.NoError(t, err)
+		require.Equal(t, "tls", transportName)
+		require.Equal(t, batchDelay, time.Since(startedAt), "the next request tries no datagram")
 	})
+}
+
+// The issuer never gets the request, so only the time shows that it is not in the queue.
+func TestCallerWithAShortTimeoutReachesTLS(t *testing.T) {
+	for _, timeout := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			issuer := startStubIssuer(t, identity.PrivateKey{}, func(packet *datagramtest.Packet) (time.Duration, bool) { return 0, packet.Content[0] != typeRequest })
+			pool, transportName := NewPool(issuer.dial), ""
+			defer pool.Close()
+			for deadline := time.Now().Add(40 * time.Second); transportName == "" && time.Now().Before(deadline); synctest.Wait() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				transportName, _ = issuer.requestTicket(ctx, pool, "issuer:1", "")
+				cancel()
+			}
+			require.Equal(t, "tls", transportName, timeout)
+		})
+	}
 }
 
 func TestWatchlistIsOneRequestByTLS(t *testing.T) {
