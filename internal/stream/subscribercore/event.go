@@ -80,7 +80,8 @@ const (
 	ActionRepair
 	// ActionReport sends Relay a loss report about the primary: Relay, Service.
 	ActionReport
-	// ActionStart states that every message above After will be delivered, or covered by an ActionGap.
+	// ActionStart states that every message above After will be delivered, or covered by an ActionGap. With IsUncertain an
+	// ActionGap follows at once, which a subscription that resumes above After would not report.
 	ActionStart
 	// ActionDeliver passes a batch's messages above After to the application: Relay, Header, Frame, After.
 	ActionDeliver

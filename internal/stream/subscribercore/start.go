@@ -127,7 +127,7 @@ func (s *Subscription) maintainStart() {
 		return
 	}
 	if s.config.Mode.Start == StartLatest {
-		if (s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) || !s.requestMajorityProofs()) && !s.mayHaveOutdatedKey() {
+		if (s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) || !s.requestMajorityProofs() && s.hasLatestProof()) && !s.mayHaveOutdatedKey() {
 			s.startAtLatest()
 		}
 		return
@@ -168,7 +168,10 @@ func (s *Subscription) requestMajorityProofs() (isPending bool) {
 		}
 	}
 	for _, relay := range s.relays {
-		if missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.hasAnswered {
+		if missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.hasAnswered {
+			continue
+		}
+		if relay.failureCount > 0 && (s.hasLatestProof() || !s.pollDeadline(relay.redialAt)) { // It may have yet to learn of the route.
 			continue
 		}
 		if isPending = true; relay.link == nil && relay != s.relays[0] && !s.isClosed() {
@@ -179,6 +182,30 @@ func (s *Subscription) requestMajorityProofs() (isPending bool) {
 		}
 	}
 	return isPending
+}
+
+// hasLatestProof reports whether the relays that have not answered can have no later confirmed message than the best proof. An
+// empty or restored relay may have lost one, so it counts toward a majority only on a stream of which no relay has shown a frame.
+// A frame that was published after the first answer shows that the feed is current.
+func (s *Subscription) hasLatestProof() bool {
+	if s.order.latest.GetPublishTime().After(s.start.firstAckAt.Add(s.route.ClockOffset)) {
+		return true
+	}
+	proofCount, answerCount := 0, 0
+	for _, relay := range s.relays {
+		if relay.hasProof {
+			proofCount++
+		}
+		if relay.hasProof || relay.hasNoProof || relay.hasAnswered {
+			answerCount++
+		}
+	}
+	return answerCount == len(s.relays) || 2*proofCount >= len(s.relays) || s.start.best.Header.RunID == 0 && 2*answerCount > len(s.relays)
+}
+
+// getMaxSequence returns the highest sequence number that a run may have by now.
+func (s *Subscription) getMaxSequence() protocol.Sequence {
+	return wire.GetMaxGeneration(s.now.Add(s.route.ClockOffset)).GetLastSequence()
 }
 
 // GetStartHead returns the last message that preceded the ActionStart of StartLatest or StartAfter, as far as relays have shown.
@@ -196,6 +223,9 @@ func (s *Subscription) startAtLatest() {
 	}
 	s.start.head = head
 	s.fixStart(ack.Header.GetLastValuesCursor(), ack.Header)
+	if !s.hasLatestProof() {
+		s.reportPossibleGap(head, max(head, s.getMaxSequence()))
+	}
 	s.deliverBatches()
 	for _, relay := range s.relays[1:] {
 		if relay.link != nil && !relay.link.isLive() && (!relay.isOpen() || !s.order.hasMissing()) {
@@ -208,7 +238,7 @@ func (s *Subscription) startAtLatest() {
 func (s *Subscription) fixStart(head protocol.Sequence, proof wire.Header) {
 	s.start.isFixed, s.start.fixedAt = true, s.now
 	s.order.head, s.order.knownHead, s.order.runStart = head, max(s.order.knownHead, head), proof.FirstSequence
-	s.emitAction(Action{Kind: ActionStart, After: head})
+	s.emitAction(Action{Kind: ActionStart, After: head, IsUncertain: proof.IsProvisional || proof.IsOverlapping})
 	if generation := proof.GetRun().Generation; proof.IsProvisional {
 		s.reportProvisionalRun(0, generation)
 	} else if proof.IsOverlapping {

@@ -199,6 +199,28 @@ func TestStartScenarios(t *testing.T) {
 			require.Len(t, deliveries, 1)
 			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead())
 		},
+		"latest_of_a_minority_begins_with_a_gap": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			m.relays[0].stalledAt = new(m.latest)
+			m.setBehaviors(m.relays[1:], behavior{isFrozen: true})
+			m.startPublisher(false)
+			m.publishBatches(1, time.Second)
+			hidden := m.latest
+			m.stopPublisher(false)
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(deadline)
+			m.requireOneGapAround(hidden)
+			require.Equal(t, m.relays[0].stalledAt.GetHead(), m.core.GetStartHead())
+		},
+		"latest_of_an_unpublished_stream_is_no_gap": func(t *testing.T, m *model) {
+			m.latest, m.isPublishing = wire.Header{}, false
+			m.setBehaviors(m.relays[len(m.relays)-1:], behavior{isFrozen: true})
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(deadline)
+			require.Len(t, m.listActions(ActionStart), 1)
+			m.requireNoGap()
+		},
 		"latest_beside_outdated_relays":            func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 0) },
 		"latest_beside_outdated_and_frozen_relays": func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 1) },
 		"start_in_provisional_run": func(_ *testing.T, m *model) {

@@ -103,7 +103,7 @@ export type Action =
   | { kind: ActionKind.Close | ActionKind.Ping; relay: RelayId }
   | { kind: ActionKind.Repair; relay: RelayId; after: Sequence; until: Sequence }
   | { kind: ActionKind.Report; relay: RelayId; service: Service }
-  | { kind: ActionKind.Start; after: Sequence }
+  | { kind: ActionKind.Start; after: Sequence; isUncertain: boolean }
   | DeliverAction
   | { kind: ActionKind.Gap; after: Sequence; until: Sequence; isUncertain: boolean }
   | { kind: ActionKind.Fault; relay: RelayId; fault: Fault }

@@ -1,7 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval, type Time } from "../time.js";
 import { emptyHeader, getHead, type Header, isAfter, provesEarlierThan } from "../wire/header.js";
-import { getFirstSequence, getGeneration, getHigher, getMaxGeneration, type Sequence } from "../wire/sequence.js";
+import { getFirstSequence, getGeneration, getHigher, getLastSequence, getMaxGeneration, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
@@ -106,7 +106,7 @@ export function maintainStart(core: Core): void {
     return;
   }
   if (core.config.mode.start === Start.LATEST) {
-    if ((core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || !requestMajorityProofs(core)) && !mayHaveOutdatedKey(core)) startAtLatest(core);
+    if ((core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || (!requestMajorityProofs(core) && hasLatestProof(core))) && !mayHaveOutdatedKey(core)) startAtLatest(core);
     return;
   }
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
@@ -135,12 +135,30 @@ function requestMajorityProofs(core: Core): boolean {
   let missingCount = Math.trunc(core.relays.length / 2) + 1 - core.relays.filter((relay) => relay.hasProof).length;
   let isPending = false;
   for (const relay of core.relays) {
-    if (missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.hasAnswered) continue;
+    if (missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.hasAnswered) continue;
+    if (relay.failureCount > 0 && (hasLatestProof(core) || !core.pollDeadline(relay.redialAt))) continue; // It may have yet to learn of the route.
     isPending = true;
     if (!relay.link && relay !== core.primary && !core.end) dialRelay(core, relay, { start: Start.REPAIR_ONLY });
     if (relay.link && !isOverdue(core, relay.link, relay.link.requestedAt)) missingCount--;
   }
   return isPending;
+}
+
+/**
+ * Reports whether the relays that have not answered can have no later confirmed message than the best proof. An empty or restored
+ * relay may have lost one, so it counts toward a majority only on a stream of which no relay has shown a frame. A frame that was
+ * published after the first answer shows that the feed is current.
+ */
+function hasLatestProof({ relays, start, order, timing }: Core): boolean {
+  if (order.latest.publishedAtMicros > start.firstAckAt + timing.clockOffset) return true;
+  const proofCount = relays.filter((relay) => relay.hasProof).length;
+  const answerCount = relays.filter((relay) => relay.hasProof || relay.hasNoProof || relay.hasAnswered).length;
+  return answerCount === relays.length || 2 * proofCount >= relays.length || (start.best.header.runId === 0n && 2 * answerCount > relays.length);
+}
+
+/** Returns the highest sequence number that a run may have by now. */
+export function getMaxSequence(core: Core): Sequence {
+  return getLastSequence(getMaxGeneration(core.now + core.timing.clockOffset));
 }
 
 /** Starts below the last values of the best proof. It keeps the open links that a repair may need. */
@@ -152,6 +170,7 @@ function startAtLatest(core: Core): void {
   if (after >= head || core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head);
   core.start.head = head;
   fixStart(core, header.retainedAfter || getHigher(head, 1n) - 1n, header);
+  if (!hasLatestProof(core)) reportPossibleGap(core, head, getHigher(head, getMaxSequence(core)));
   deliverBatches(core);
   for (const relay of core.backups) {
     if (relay.link && !relay.link.isLive && (!relay.isOpen || !core.order.hasMissing)) closeLink(core, relay);
@@ -166,7 +185,7 @@ export function fixStart(core: Core, head: Sequence, proof: Header): void {
   order.head = head;
   order.knownHead = getHigher(order.knownHead, head);
   order.runStart = proof.firstSequence;
-  core.emitAction({ kind: ActionKind.Start, after: head });
+  core.emitAction({ kind: ActionKind.Start, after: head, isUncertain: proof.isProvisional || proof.isOverlapping });
   const generation = getGeneration(proof.firstSequence);
   if (proof.isProvisional) reportProvisionalRun(core, 0n, generation);
   else if (proof.isOverlapping) reportPossibleGap(core, 0n, getFirstSequence(generation) - 1n);

@@ -3,7 +3,7 @@
 
 import { distantFuture, type Time } from "../time.js";
 import { emptyHeader } from "../wire/header.js";
-import { getGeneration, getHigher, getLastSequence, getMaxGeneration } from "../wire/sequence.js";
+import { getGeneration, getHigher, getMaxGeneration } from "../wire/sequence.js";
 import { measureAnswer } from "./congestion.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
 import { promoteResumedBackup } from "./detached_backlog.js";
@@ -19,7 +19,7 @@ import { updateRedundancy } from "./redundancy.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { closeExcessBackups } from "./search.js";
-import { considerRecordedEnd, considerStart, maintainStart } from "./start.js";
+import { considerRecordedEnd, considerStart, getMaxSequence, maintainStart } from "./start.js";
 import { Core } from "./state.js";
 
 /** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
@@ -134,7 +134,7 @@ function closeLinks(core: Core): void {
 function leaveStream(core: Core): void {
   closeLinks(core);
   const { head, now, isPaused, counters, actions, start } = core;
-  const until = getLastSequence(getMaxGeneration(now + core.timing.clockOffset));
+  const until = getMaxSequence(core);
   Object.assign(core, new Core(core.config), { now, isPaused, counters, actions });
   core.start.isFixed = start.isFixed;
   core.order.head = core.order.knownHead = head;
