@@ -97,6 +97,9 @@ type Request struct {
 	UseWebSocket bool
 	// DisableReceipts withholds receipts and loss reports, which help the network find dropping relays.
 	DisableReceipts bool
+
+	// lastValues, unless zero, resumes among the last values. AfterSequence is then its After.
+	lastValues lastValuesPosition
 }
 
 func (r Request) getToken(ctx context.Context) (token string, err error) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	cursorFormatVersion = 1
 	// maxCursorFileSize holds a quarter of a million of the longest names.
 	maxCursorFileSize = 64 << 20
+	// maxLinkCount is Linux's limit for a chain of symbolic links.
+	maxLinkCount = 40
 )
 
 // CursorFile keeps a watchlist's cursors across restarts and crashes. Save them once the events before them are processed; a
@@ -28,8 +32,9 @@ type CursorFile struct {
 	path string
 	lock *flock.Flock
 	// cursors is nil while there is no file.
-	cursors Cursors
-	since   time.Time
+	cursors    Cursors
+	lastValues map[string]lastValuesPosition
+	since      time.Time
 }
 
 type cursorFileContent struct {
@@ -38,10 +43,35 @@ type cursorFileContent struct {
 	Cursors map[string]string `json:"cursors"`
 	// Since is that of the first request, for the streams that have not reached it.
 	Since time.Time `json:"since,omitzero"`
+	// LastValues has the streams that have no cursor, because they stopped among their last values.
+	LastValues map[string]lastValuesPosition `json:"last_values,omitempty"`
 }
 
-// OpenCursorFile locks path against other processes, through path + ".lock". The file need not exist.
+// resolveLinks is filepath.EvalSymlinks for a file that need not exist.
+func resolveLinks(path string) (string, error) {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
+		if err != nil {
+			return "", err
+		}
+		resolved := filepath.Join(directory, name)
+		if path, _ = os.Readlink(resolved); path == "" { // Opening the file reports any error of access.
+			return resolved, nil
+		} else if !filepath.IsAbs(path) {
+			path = directory + string(filepath.Separator) + path // Join would resolve ".." before the links.
+		}
+	}
+	return "", fmt.Errorf("%s is behind more than %d symbolic links", path, maxLinkCount)
+}
+
+// OpenCursorFile locks path against other processes, through path + ".lock". The file need not exist. If path is a symbolic
+// link, both files are at its target.
 func OpenCursorFile(path string) (*CursorFile, error) {
+	path, err := resolveLinks(path)
+	if err != nil {
+		return nil, fmt.Errorf("cursor file: %w", err)
+	}
 	file := &CursorFile{path: path, lock: flock.New(path + ".lock")}
 	if isLocked, err := file.lock.TryLock(); err != nil {
 		return nil, err
@@ -63,7 +93,7 @@ func (f *CursorFile) load() error {
 	} else if content.FormatVersion != cursorFormatVersion || content.Cursors == nil {
 		return fmt.Errorf("format_version is %d, expected %d and an object of cursors", content.FormatVersion, cursorFormatVersion)
 	}
-	f.cursors, f.since = Cursors{}, content.Since
+	f.cursors, f.since, f.lastValues = Cursors{}, content.Since, content.LastValues
 	for name, digits := range content.Cursors {
 		cursor, err := strconv.ParseUint(digits, 10, 63)
 		if err != nil {
@@ -74,24 +104,33 @@ func (f *CursorFile) load() error {
 	return nil
 }
 
-// Resume makes request continue from the file. If there is none, it creates one and leaves request as it is, so that only the
-// first watchlist can start with new messages.
+// Resume makes request continue from the file. If there is none, it creates one with the start of request and leaves that as it is,
+// so that only the first watchlist can start with new messages.
 func (f *CursorFile) Resume(request *WatchRequest) error {
 	if f.cursors == nil {
 		f.since = request.Since
-		return f.Save(nil)
+		return f.Save(request.getStartCursors())
 	}
 	request.Cursors, request.Since, request.AfterSequence = maps.Clone(f.cursors), f.since, 0
+	request.lastValuesPositions = f.lastValues
 	request.StartAtLatest = request.StartAtLatest && request.Since.IsZero()
 	return nil
 }
 
 // Save replaces the file atomically and durably, unless it has these cursors.
-func (f *CursorFile) Save(cursors Cursors) error {
-	if f.cursors != nil && maps.Equal(cursors, f.cursors) {
+func (f *CursorFile) Save(cursors Cursors) error { return f.save(cursors, nil) }
+
+// SaveWatchlist is Save with the cursors of watchlist. It also keeps the position among a stream's last values, which otherwise all
+// repeat. Call it from the goroutine that calls Next.
+func (f *CursorFile) SaveWatchlist(watchlist *Watchlist) error {
+	return f.save(watchlist.GetCursors(), watchlist.getLastValuesPositions())
+}
+
+func (f *CursorFile) save(cursors Cursors, lastValues map[string]lastValuesPosition) error {
+	if f.cursors != nil && maps.Equal(cursors, f.cursors) && maps.Equal(lastValues, f.lastValues) {
 		return nil
 	}
-	next := cursorFileContent{FormatVersion: cursorFormatVersion, Cursors: map[string]string{}, Since: f.since}
+	next := cursorFileContent{FormatVersion: cursorFormatVersion, Cursors: map[string]string{}, Since: f.since, LastValues: lastValues}
 	for name, cursor := range cursors {
 		next.Cursors[name] = strconv.FormatUint(uint64(cursor), 10)
 	}
@@ -100,7 +139,7 @@ func (f *CursorFile) Save(cursors Cursors) error {
 		err = durable.WriteFile(f.path, encoded)
 	}
 	if err == nil {
-		f.cursors = Cursors{}
+		f.cursors, f.lastValues = Cursors{}, lastValues
 		maps.Copy(f.cursors, cursors)
 	}
 	return err

@@ -1,6 +1,8 @@
 package subscriber
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -42,6 +44,39 @@ func TestOnlyTheFirstRequestSetsTheStart(t *testing.T) {
 	require.Equal(t, first, resumeFromFile(t, path, first))
 	resumed := resumeFromFile(t, path, WatchRequest{Request: Request{Since: time.Unix(2000, 0)}})
 	require.Equal(t, WatchRequest{Request: first.Request, Cursors: Cursors{}}, resumed)
+}
+
+func TestAfterSequenceIsACursorBeforeTheFirstSubscription(t *testing.T) {
+	const after = 1932251587340238849
+	path, expected := filepath.Join(t.TempDir(), "cursors.json"), Cursors{"quotes": after}
+	request := WatchRequest{Sources: []Source{{StreamName: "quotes"}}, Request: Request{
+		AfterSequence: after, RefreshToken: func(context.Context) (string, error) { return "", errors.New("login service is down") },
+	}}
+	watchlist, err := NewClient(Config{}).StartWatch(resumeFromFile(t, path, request))
+	require.NoError(t, err)
+	defer watchlist.Close()
+	require.Equal(t, expected, watchlist.GetCursors())
+	require.Equal(t, expected, resumeFromFile(t, path, request).Cursors)
+}
+
+func TestCursorFileIsAtTheTargetOfItsLink(t *testing.T) {
+	root, expected := t.TempDir(), Cursors{"quotes": 5}
+	link, target := filepath.Join(root, "current", "cursors.json"), filepath.Join(root, "releases", "cursors.json")
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "releases", "1"), 0o700))
+	require.NoError(t, os.Symlink("releases/1", filepath.Join(root, "current")))
+	require.NoError(t, os.Symlink("../cursors.json", link))
+	file, err := OpenCursorFile(link)
+	require.NoError(t, err)
+	require.NoError(t, file.Save(expected))
+	_, err = OpenCursorFile(target)
+	require.ErrorContains(t, err, "another process")
+	file.Close()
+	require.Equal(t, expected, resumeFromFile(t, target, WatchRequest{}).Cursors)
+	require.Equal(t, expected, resumeFromFile(t, link, WatchRequest{}).Cursors)
+
+	require.NoError(t, os.Symlink("cycle", filepath.Join(root, "cycle")))
+	_, err = OpenCursorFile(filepath.Join(root, "cycle"))
+	require.ErrorContains(t, err, "symbolic links")
 }
 
 func TestSinceIsReadAsUsersTypeIt(t *testing.T) {

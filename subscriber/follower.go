@@ -33,8 +33,10 @@ type follower struct {
 	source    Source
 	// listing is the wildcard that selects the stream, or nil if a source names it.
 	listing *listing
-	// isOriginal means that the request's start applies until the stream has a cursor.
+	// isOriginal means that the request's start applies to the first attempt, unless the stream has a cursor.
 	isOriginal bool
+	// isRequired means that Watch fails with the first attempt.
+	isRequired bool
 
 	// An attempt sets one of these, and then calls markReady.
 	subscription atomic.Pointer[Subscription]
@@ -42,8 +44,9 @@ type follower struct {
 	// isReady is guarded by the watchlist's mutex.
 	isReady bool
 
-	// The goroutine in Next owns the rest, and lends cursor to an attempt.
+	// The goroutine in Next owns the rest, and lends cursor and lastValues to an attempt.
 	cursor       Sequence
+	lastValues   lastValuesPosition
 	isSubscribed bool
 	failures     failureSeries
 }
@@ -68,12 +71,15 @@ func (w *Watchlist) reserveAttempt() bool {
 	}
 }
 
-func (f *follower) subscribe(cursor Sequence) error {
+// subscribe resumes after cursor. Every retry is a resume, except that last values replace the messages before them.
+func (f *follower) subscribe(cursor Sequence, isRetry bool) error {
 	w := f.watchlist
 	defer f.markReady()
 	defer func() { <-w.attempts }()
 	request := w.request.Request
-	if request.Source = f.source; cursor != 0 || !f.isOriginal {
+	if request.Source = f.source; cursor == 0 && f.lastValues.Returned != 0 {
+		request.AfterSequence, request.StartAtLatest, request.Since, request.lastValues = f.lastValues.After, false, time.Time{}, f.lastValues
+	} else if cursor != 0 || !f.isOriginal || isRetry && !request.StartAtLatest {
 		request.AfterSequence, request.StartAtLatest = max(cursor, Oldest), false
 	}
 	ctx, cancel := context.WithTimeout(w.lifetime, w.request.Timeout)
@@ -100,7 +106,7 @@ func (f *follower) pollEvent() (event Event, exists bool) {
 		return event, true
 	} else {
 		event.Message, exists, event.Err = subscription.pollMessage()
-		f.cursor = subscription.GetCursor()
+		f.cursor, f.lastValues = subscription.GetCursor(), subscription.reader.getLastValuesPosition()
 		if event.Kind, event.Cursor = EventMessage, f.cursor; event.Err == nil {
 			return event, exists
 		}
@@ -135,12 +141,13 @@ func (f *follower) handleFailure(err error) (isNew bool) {
 		w.closed.Add(f.source.StreamName, cursor)
 		delete(w.followers, f.source.StreamName)
 		delete(w.request.Cursors, f.source.StreamName)
+		delete(w.request.lastValuesPositions, f.source.StreamName)
 		f.listing.isOutdated.Store(true) // A new stream may have the name.
 		return isNew
 	}
 	time.AfterFunc(retry.GetDelay(f.failures.count-1, minRetryDelay, maxRetryDelay), func() {
 		if w.reserveAttempt() {
-			w.startTask(func() { _ = f.subscribe(cursor) })
+			w.startTask(func() { _ = f.subscribe(cursor, true) })
 		}
 	})
 	return isNew

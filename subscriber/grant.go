@@ -150,7 +150,8 @@ func (g *grant) keepLastTicket(previous *grant) {
 // renewal or outdated. Any fault causes an early grant, and an auditor would show the relay no new ticket after it.
 func (g *grant) inheritTicket(previous *grant) bool {
 	hasSamePlacement := g.keys.scope == previous.keys.scope && g.GetTicket().GetSlot() == previous.GetTicket().GetSlot() && g.GetTicket().GetBestEffort() == previous.GetTicket().GetBestEffort()
-	if g.GetTimeMs() >= previous.GetRenewAtMs() || !hasSamePlacement || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
+	hasSameTag := g.GetTicket().GetRevocationTag() == previous.GetTicket().GetRevocationTag() // The previous account may be revoked.
+	if g.GetTimeMs() >= previous.GetRenewAtMs() || !hasSamePlacement || !hasSameTag || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
 		return false
 	}
 	g.LongTicket, g.RenewAtMs = cmp.Or(g.GetLongTicket(), g.GetTicket()), min(g.GetRenewAtMs(), previous.GetRenewAtMs())

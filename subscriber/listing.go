@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 type listing struct {
 	watchlist *Watchlist
 	source    Source
+	lister    *issuerclient.Lister
 	errors    *follower
 	// isOutdated asks for the names again, even if they are unchanged.
 	isOutdated atomic.Bool
@@ -35,13 +35,13 @@ func (w *Watchlist) startSources() {
 			named = append(named, w.addFollowers(source, nil, true, source.StreamName)...)
 		}
 	}
-	resumedNames := slices.Collect(maps.Keys(w.request.Cursors))
+	resumedNames := slices.AppendSeq(slices.Collect(maps.Keys(w.request.Cursors)), maps.Keys(w.request.lastValuesPositions))
 	w.startup.Go(func() error { return w.subscribeAll(named) })
 	for _, source := range w.request.Sources {
 		if !protocol.IsWildcard(source.StreamName) {
 			continue
 		}
-		l := &listing{watchlist: w, source: source}
+		l := &listing{watchlist: w, source: source, lister: w.client.issuers.NewLister(source.IssuerAddress, source.ServiceKey, source.listFallbackAddresses(), source.MinSerial)}
 		l.errors = &follower{watchlist: w, source: source, listing: l}
 		var resumed []*follower
 		for _, name := range resumedNames { // A listing would omit a stream that was closed meanwhile.
@@ -64,8 +64,9 @@ func (w *Watchlist) addFollowers(source Source, selector *listing, isFirst bool,
 		if w.followers[source.StreamName] == nil {
 			cursor, _ := w.closed.Peek(source.StreamName)
 			next := &follower{
-				watchlist: w, source: source, listing: selector, cursor: max(cursor, w.request.Cursors[source.StreamName]),
-				isOriginal: isFirst && (w.request.Cursors == nil || w.request.StartAtLatest),
+				watchlist: w, source: source, listing: selector, cursor: max(cursor, w.request.getStartCursors()[source.StreamName]),
+				lastValues: w.request.lastValuesPositions[source.StreamName],
+				isOriginal: isFirst && (w.request.Cursors == nil || w.request.StartAtLatest), isRequired: selector == nil && w.request.Cursors[source.StreamName] == 0,
 			}
 			w.followers[source.StreamName], added = next, append(added, next)
 		}
@@ -73,13 +74,13 @@ func (w *Watchlist) addFollowers(source Source, selector *listing, isFirst bool,
 	return added
 }
 
-// subscribeAll makes the first attempt of each follower, and returns the first error of a named stream without a cursor.
+// subscribeAll makes the first attempt of each follower, and returns the first error of a required one.
 func (w *Watchlist) subscribeAll(followers []*follower) error {
 	var attempts errgroup.Group
 	for _, next := range followers {
 		if cursor := next.cursor; w.reserveAttempt() {
 			attempts.Go(func() error {
-				if err := next.subscribe(cursor); next.listing == nil && cursor == 0 {
+				if err := next.subscribe(cursor, false); next.isRequired {
 					return err
 				}
 				return nil
@@ -89,25 +90,29 @@ func (w *Watchlist) subscribeAll(followers []*follower) error {
 	return attempts.Wait()
 }
 
+// run waits for no subscription, so that each stream which outlasts the interval between two listings is found.
 func (l *listing) run(firstResult chan<- error) {
-	w, isFirst, failures := l.watchlist, true, failureSeries{}
-	reportFirst := sync.OnceFunc(func() { close(firstResult) })
-	defer reportFirst()
-	for w.lifetime.Err() == nil {
+	w, status, failures := l.watchlist, ListingStatus{}, failureSeries{}
+	for isFirst := true; isFirst || w.lifetime.Err() == nil; isFirst = false {
 		response, err := l.requestNames()
 		delay := retry.AddJitter(maxRetryDelay)
+		var added []*follower
 		if err == nil {
 			delay = max(time.Duration(response.GetPollAfterMs())*time.Millisecond, issuerclient.MinListingDelay)
-			_ = w.subscribeAll(w.addFollowers(l.source, l, isFirst, response.GetNames()...))
-			l.digest, isFirst, failures = response.GetDigest(), false, failureSeries{}
+			added = w.addFollowers(l.source, l, isFirst || !status.HasSucceeded && w.request.StartAtLatest, response.GetNames()...)
+			l.digest, status, failures = response.GetDigest(), ListingStatus{HasSucceeded: true}, failureSeries{}
+			w.setListingStatus(l.source.StreamName, status)
 		} else if err = fmt.Errorf("list the streams of %q: %w", l.source.StreamName, err); failures.addFailure(err) {
-			if isFirst && failures.count == 1 {
-				firstResult <- err
-			}
+			status.Err = err
+			w.setListingStatus(l.source.StreamName, status)
 			l.errors.failure.Store(&err)
 			l.errors.markReady()
 		}
-		reportFirst()
+		w.tasks.Go(func() {
+			if _ = w.subscribeAll(added); isFirst {
+				firstResult <- err
+			}
+		})
 		_ = retry.Sleep(w.lifetime, delay)
 	}
 }
@@ -120,12 +125,11 @@ func (l *listing) requestNames() (response *apiv1.ListAdmittedStreamsResponse, e
 	}
 	request := &apiv1.ListAdmittedStreamsRequest{KnownDigest: l.digest}
 	request.Prefix, _ = protocol.CutWildcard(source.StreamName)
-	trust := issuerclient.Trust{ServiceKey: source.ServiceKey, SponsorKey: source.ServiceKey, MinSerial: source.MinSerial}
 	ctx, cancel := context.WithTimeout(w.lifetime, w.request.Timeout)
 	defer cancel()
 	for attempt := 0; ; attempt++ {
 		if request.Token, err = w.request.getToken(ctx); err == nil {
-			response, err = w.client.issuers.ListStreams(ctx, trust, append(source.listFallbackAddresses(), source.IssuerAddress), request)
+			response, err = l.lister.ListStreams(ctx, request)
 		}
 		if err == nil || findRefusal(err) != nil || retry.Sleep(ctx, retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval)) != nil {
 			return response, err

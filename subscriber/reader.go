@@ -10,6 +10,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 type (
@@ -51,6 +52,8 @@ type reader struct {
 	cursor, firstCursor Sequence
 	// hasOtherStream is true until the gap of a cursor that belongs to an earlier stream of the name is returned.
 	hasOtherStream bool
+	// startCursor replaces cursor when the start's possible gap is returned, and is 0 otherwise.
+	startCursor Sequence
 	// since is zero once a batch has reached Request.Since. Until then earlyGap holds what is lost after the last skipped batch.
 	since    time.Time
 	earlyGap *GapError
@@ -68,15 +71,25 @@ func getFirstCursor(id protocol.StreamID) Sequence {
 
 func isBeforeFirstRun(cursor Sequence) bool { return wire.GetGeneration(cursor) == 0 }
 
-// start takes the core's start. The reader has the request's cursor until then.
-func (r *reader) start(after, lastValuesEnd Sequence, isLatest bool) {
-	if isLatest {
-		r.lastValues = &lastValues{end: max(lastValuesEnd, r.firstCursor), bySubject: map[string]Message{}}
-	} else if r.cursor > Oldest && isBeforeFirstRun(r.cursor) && r.cursor != r.firstCursor {
+// start takes the core's ActionStart and its start head. The reader has the request's cursor until then. It returns the end of
+// the backlog.
+func (r *reader) start(request Request, action *subscribercore.Action, head Sequence) (backlogEnd Sequence) {
+	switch after := action.After; {
+	case request.StartAtLatest:
+		r.lastValues = newLastValues(lastValuesPosition{After: max(after, r.firstCursor), End: max(head, r.firstCursor)})
+	case r.cursor > Oldest && isBeforeFirstRun(r.cursor) && r.cursor != r.firstCursor:
 		r.hasOtherStream = true
-	} else if r.cursor = r.firstCursor; r.since.IsZero() && !isBeforeFirstRun(after) {
+	case request.lastValues.Returned != 0:
+		r.lastValues, r.cursor = newLastValues(request.lastValues), 0
+		return request.lastValues.End
+	case !r.since.IsZero() || isBeforeFirstRun(after):
+		r.cursor = r.firstCursor
+	case action.IsUncertain:
+		r.cursor, r.startCursor = r.firstCursor, after
+	default:
 		r.cursor = after
 	}
+	return head
 }
 
 func (r *reader) skipsBatch(header wire.Header) bool { return header.GetPublishTime().Before(r.since) }
@@ -107,8 +120,12 @@ func (r *reader) takeEarlyGap() (err error) {
 	return err
 }
 
-// acceptGap returns the gap to report, or nil while it may precede Request.Since.
+// acceptGap returns the gap to report, or nil while it may precede Request.Since. A possible gap among resumed last values
+// preceded the first subscription.
 func (r *reader) acceptGap(gap *GapError) error {
+	if position := r.getLastValuesPosition(); gap.IsUncertain && position.Returned != 0 && gap.Through <= position.End {
+		return nil
+	}
 	if earlier := r.earlyGap; earlier != nil || !r.since.IsZero() && !r.isLive {
 		earlier = cmp.Or(earlier, gap)
 		r.earlyGap = &GapError{After: min(earlier.After, gap.After), Through: max(earlier.Through, gap.Through), IsUncertain: true, since: r.since, cause: gap.cause}
@@ -118,6 +135,7 @@ func (r *reader) acceptGap(gap *GapError) error {
 		r.since = time.Time{} // The unreadable batch is not skipped.
 		return r.takeEarlyGap()
 	}
+	r.cursor, r.startCursor = max(r.cursor, r.startCursor), 0
 	if !gap.IsUncertain && r.cursor != 0 { // The range of an uncertain gap can include messages that are still to come.
 		r.cursor = max(r.cursor, gap.Through)
 	}
@@ -170,8 +188,8 @@ func (s *Subscription) Next(ctx context.Context) (Message, error) {
 }
 
 // GetCursor returns the AfterSequence with which a later subscription gets exactly what Next has not returned yet. It is 0
-// until Next has returned the last values. Until Next has reached Request.Since, pass that too. Call it from the goroutine that
-// calls Next.
+// until Next has returned the last values, and precedes every message until it has returned a gap at the start. Until Next has
+// reached Request.Since, pass that too. Call it from the goroutine that calls Next.
 func (s *Subscription) GetCursor() Sequence { return s.reader.cursor }
 
 // pollMessage is Next without waiting, and also returns errLive.

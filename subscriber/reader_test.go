@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/protocol/wire/wiretest"
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
 func TestSinceDropsOnlyAGapThatALaterBatchProvesToBeEarlier(t *testing.T) {
@@ -42,7 +43,7 @@ func TestLiveMessageEndsTheLastValuesAndFollowsThem(t *testing.T) {
 		wire.Message{Subject: "a", Payload: []byte("live"), IsRetained: true})
 	header, _ := frame.DecodeHeader()
 	r := reader{patterns: []wire.Pattern{{}}}
-	r.start(0, header.FirstSequence+1, true)
+	r.start(Request{StartAtLatest: true}, &subscribercore.Action{}, header.FirstSequence+1)
 	require.NoError(t, r.openBatch(delivery{header: header, frame: frame}))
 	for _, expected := range []string{"last", "", "live"} {
 		message, _, err := r.takeMessage()

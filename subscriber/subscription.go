@@ -54,8 +54,9 @@ type Subscription struct {
 	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
 	mutex    sync.Mutex
 	hasEnded bool
-	// isBeforeLive is true from the start until the core has delivered what preceded it.
+	// isBeforeLive is true from the start until the core has delivered what preceded it, through backlogEnd.
 	isBeforeLive bool
+	backlogEnd   Sequence
 	core         *subscribercore.Subscription
 	timer        *timer.Timer
 	timerAt      time.Time
@@ -144,14 +145,7 @@ func (s *Subscription) handleTimer() {
 
 func (s *Subscription) stepLocked(event subscribercore.Event) {
 	now := s.getTime()
-	actions := s.core.Step(now, event)
-	for index := range actions {
-		s.executeLocked(&actions[index])
-	}
-	if s.isBeforeLive && s.core.GetHead() >= s.core.GetStartHead() {
-		s.isBeforeLive = false
-		s.queue.push(delivery{endsBacklog: true})
-	}
+	s.executeActionsLocked(s.core.Step(now, event))
 	if s.queue.size >= s.queue.getLimit() && !s.queue.isPaused && (s.borrowed == nil || s.isNextReading) {
 		s.queue.isPaused = true
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventPause})
@@ -161,6 +155,16 @@ func (s *Subscription) stepLocked(event subscribercore.Event) {
 		s.timer.Reset(wakeAt.Sub(now))
 	}
 	s.watchStateLocked()
+}
+
+func (s *Subscription) executeActionsLocked(actions []subscribercore.Action) {
+	for index := range actions {
+		s.executeLocked(&actions[index])
+	}
+	if s.isBeforeLive && s.core.GetHead() >= s.backlogEnd {
+		s.isBeforeLive = false
+		s.queue.push(delivery{endsBacklog: true})
+	}
 }
 
 func (s *Subscription) executeLocked(action *subscribercore.Action) {
@@ -175,8 +179,8 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
 	case subscribercore.ActionStart:
 		s.reader.firstCursor = getFirstCursor(s.grant.stream.ID)
-		s.reader.start(action.After, s.core.GetStartHead(), s.request.StartAtLatest)
-		s.isBeforeLive = s.request.StartAtLatest || !s.request.getSince().IsZero()
+		s.backlogEnd = s.reader.start(s.request, action, s.core.GetStartHead())
+		s.isBeforeLive = s.reader.lastValues != nil || !s.request.getSince().IsZero()
 		close(s.started)
 	case subscribercore.ActionClaim:
 		s.drawReceiptLocked(action.Relay, action.Claim)

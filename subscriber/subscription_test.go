@@ -151,6 +151,14 @@ func TestRouteIsRefreshedSoonAfterAPartition(t *testing.T) {
 	require.LessOrEqual(t, refreshUnchanged(), 2*minGrantInterval*5/4)
 }
 
+func TestEarlyGrantOfAnotherAccountReplacesTheTicket(t *testing.T) {
+	newTaggedGrant := func(tag uint64) *grant {
+		return newGrant(&apiv1.Grant{Route: &apiv1.StreamRoute{}, RenewAtMs: 1, Ticket: &apiv1.Ticket{RevocationTag: tag}}, time.Now())
+	}
+	require.True(t, newTaggedGrant(1).inheritTicket(newTaggedGrant(1)))
+	require.False(t, newTaggedGrant(2).inheritTicket(newTaggedGrant(1)))
+}
+
 func TestUntrustedIssuerEndsAnExpiredSubscription(t *testing.T) {
 	f := newFixture(t)
 	f.message.LongTicket, f.message.Ticket.ExpiresAtMs = nil, f.message.GetTimeMs()-1
@@ -170,7 +178,7 @@ func TestEndBeforeTheLastValuesAreCompleteReturnsNone(t *testing.T) {
 	<-f.started
 	f.mutex.Lock()
 	f.reader = reader{patterns: []wire.Pattern{{}}}
-	f.reader.start(0, header.GetHead()+1, true)
+	f.reader.start(Request{StartAtLatest: true}, &subscribercore.Action{}, header.GetHead()+1)
 	f.queue.push(delivery{header: header, frame: frame, hasKey: true})
 	f.mutex.Unlock()
 	f.applyGrant(nil, issuerclient.ErrRevoked)

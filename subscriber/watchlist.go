@@ -28,7 +28,8 @@ type Cursors map[string]Sequence
 // WatchRequest describes a watchlist.
 type WatchRequest struct {
 	// Request is the template of each subscription. Its Source is ignored, and its start applies to the streams that exist at
-	// first. One that appears later starts after Oldest.
+	// first. One that appears later starts after Oldest. So does one whose first attempt or listing has failed, unless
+	// StartAtLatest is set, because messages may have become due meanwhile.
 	Request
 	// Sources are the streams. A name that ends with "*" selects each one with that prefix that the token admits, now or later.
 	Sources []Source
@@ -37,6 +38,9 @@ type WatchRequest struct {
 	Cursors Cursors
 	// Timeout bounds each attempt to subscribe or to list streams, after which an EventError reports it. The default is 20 s.
 	Timeout time.Duration
+
+	// lastValuesPositions adds to Cursors the streams that had stopped among their last values.
+	lastValuesPositions map[string]lastValuesPosition
 }
 
 // Validate returns an error that matches ErrInvalidRequest, or nil.
@@ -61,6 +65,14 @@ func (r WatchRequest) Validate() error {
 		}
 	}
 	return nil
+}
+
+// getStartCursors returns the cursors that the request states, in either form.
+func (r WatchRequest) getStartCursors() Cursors {
+	if r.Cursors == nil && r.AfterSequence > Oldest && len(r.Sources) == 1 {
+		return Cursors{r.Sources[0].StreamName: r.AfterSequence}
+	}
+	return r.Cursors
 }
 
 // EventKind selects the fields of an Event that are set.
@@ -110,18 +122,19 @@ type Watchlist struct {
 	current    *follower
 	turnLength int
 
-	// mutex guards the rest, request.Cursors, and the followers' shared fields. It is acquired after a Subscription's.
+	// mutex guards the rest, the request's maps, and the followers' shared fields. It is acquired after a Subscription's.
 	mutex     sync.Mutex
 	followers map[string]*follower
 	// ready holds the followers that may have an event.
 	ready []*follower
 	// closed has the cursors of forgotten streams, which a lagging issuer may list again.
-	closed closedCursors
+	closed   closedCursors
+	listings map[string]ListingStatus
 }
 
-// Watch is StartWatch, and then waits until ctx ends for the first attempt at each stream. Every message that a subscribed
-// stream has after it returns reaches Next, or is covered by a gap. It fails with the first listing of a wildcard, or the
-// first attempt at a named stream without a cursor.
+// Watch is StartWatch, and then waits until ctx ends for the first attempt at each stream. Every message that a stream has
+// after it returns reaches Next, or is covered by a gap or an error; with StartAtLatest a stream that has failed starts at later
+// last values. It fails with the first listing of a wildcard, or the first attempt at a named stream without a cursor.
 func (c *Client) Watch(ctx context.Context, request WatchRequest) (*Watchlist, error) {
 	w, err := c.StartWatch(request)
 	if err != nil {
@@ -144,9 +157,10 @@ func (c *Client) StartWatch(request WatchRequest) (*Watchlist, error) {
 		return nil, err
 	}
 	request.Timeout, request.Cursors = cmp.Or(request.Timeout, defaultWatchTimeout), maps.Clone(request.Cursors)
+	request.lastValuesPositions = maps.Clone(request.lastValuesPositions)
 	w := &Watchlist{
 		client: c, request: request, attempts: make(chan struct{}, maxPendingSubscriptions), wake: make(signal, 1),
-		followers: map[string]*follower{}, closed: newClosedCursors(),
+		followers: map[string]*follower{}, closed: newClosedCursors(), listings: map[string]ListingStatus{},
 	}
 	w.lifetime, w.cancel = context.WithCancel(context.Background())
 	w.startSources()
@@ -188,13 +202,47 @@ func (w *Watchlist) GetCursors() Cursors {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	cursors := make(Cursors, len(w.followers))
-	maps.Copy(cursors, w.request.Cursors)
+	maps.Copy(cursors, w.request.getStartCursors())
 	for name, each := range w.followers {
 		if cursor := each.getCursor(); cursor != 0 {
 			cursors[name] = cursor
 		}
 	}
 	return cursors
+}
+
+func (w *Watchlist) getLastValuesPositions() map[string]lastValuesPosition {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	positions := map[string]lastValuesPosition{}
+	maps.Copy(positions, w.request.lastValuesPositions)
+	for name, each := range w.followers {
+		if positions[name] = each.lastValues; each.lastValues.Returned == 0 {
+			delete(positions, name)
+		}
+	}
+	return positions
+}
+
+// ListingStatus describes the listings of one wildcard.
+type ListingStatus struct {
+	// HasSucceeded is true once an issuer has listed the wildcard, even without a stream.
+	HasSucceeded bool
+	// Err is that of the wildcard's last EventError, or nil if a listing has succeeded since.
+	Err error
+}
+
+// GetListingStatus takes the StreamName of one of the request's sources.
+func (w *Watchlist) GetListingStatus(wildcard string) ListingStatus {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.listings[wildcard]
+}
+
+func (w *Watchlist) setListingStatus(wildcard string, status ListingStatus) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.listings[wildcard] = status
 }
 
 func (w *Watchlist) takeReady() (next *follower) {

@@ -128,7 +128,9 @@ type TicketResult struct {
 	ErrorCode    uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// The sponsor has revoked the token's account, so the subscription ends at once.
-	IsRevoked     bool `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	IsRevoked bool `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	// With is_revoked: the issuer has no contact with the ledger, so a grant that is not stale overrides this result.
+	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *TicketResult) GetErrorMessage() string {
 func (x *TicketResult) GetIsRevoked() bool {
 	if x != nil {
 		return x.IsRevoked
+	}
+	return false
+}
+
+func (x *TicketResult) GetStale() bool {
+	if x != nil {
+		return x.Stale
 	}
 	return false
 }
@@ -394,6 +403,9 @@ type Grant struct {
 	// For a closed stream: true when its relays know only the route's previous_service_key, so that the subscriber must go on
 	// showing the tickets that it holds.
 	KeepsPreviousTickets bool `protobuf:"varint,17,opt,name=keeps_previous_tickets,json=keepsPreviousTickets,proto3" json:"keeps_previous_tickets,omitempty"`
+	// For a closed stream: when the issuer saw the closure, if that was within a second of the round that begins at the route's
+	// closed_at_ms. A subscription that had an earlier grant, which was not stale, takes the closure to follow its start.
+	ClosureSeenAtMs int64 `protobuf:"varint,18,opt,name=closure_seen_at_ms,json=closureSeenAtMs,proto3" json:"closure_seen_at_ms,omitempty"`
 	// Lets later requests pass the joins that wait at an overloaded issuer. A client sends it in the header
 	// Streamjury-Renewal-Pass and, if it can, as an ALPN name.
 	RenewalPass   string `protobuf:"bytes,80,opt,name=renewal_pass,json=renewalPass,proto3" json:"renewal_pass,omitempty"`
@@ -543,6 +555,13 @@ func (x *Grant) GetKeepsPreviousTickets() bool {
 	return false
 }
 
+func (x *Grant) GetClosureSeenAtMs() int64 {
+	if x != nil {
+		return x.ClosureSeenAtMs
+	}
+	return 0
+}
+
 func (x *Grant) GetRenewalPass() string {
 	if x != nil {
 		return x.RenewalPass
@@ -670,9 +689,13 @@ type ListAdmittedStreamsResponse struct {
 	// Never 0.
 	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// When to ask again. It grows with the number of watchlists, up to half of the relays' retention time.
-	PollAfterMs   int64 `protobuf:"varint,3,opt,name=poll_after_ms,json=pollAfterMs,proto3" json:"poll_after_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PollAfterMs int64 `protobuf:"varint,3,opt,name=poll_after_ms,json=pollAfterMs,proto3" json:"poll_after_ms,omitempty"`
+	// True when the issuer has no contact with the ledger, so that another one may know further streams.
+	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The sponsor's registered issuers.
+	IssuerAddresses []string `protobuf:"bytes,5,rep,name=issuer_addresses,json=issuerAddresses,proto3" json:"issuer_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListAdmittedStreamsResponse) Reset() {
@@ -724,6 +747,20 @@ func (x *ListAdmittedStreamsResponse) GetPollAfterMs() int64 {
 		return x.PollAfterMs
 	}
 	return 0
+}
+
+func (x *ListAdmittedStreamsResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *ListAdmittedStreamsResponse) GetIssuerAddresses() []string {
+	if x != nil {
+		return x.IssuerAddresses
+	}
+	return nil
 }
 
 type ReleaseTicketRequest struct {
@@ -2106,14 +2143,15 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12=\n" +
 	"\brequests\x18\x02 \x03(\v2!.streamjury.v1.IssueTicketRequestR\brequests\"M\n" +
 	"\x14IssueTicketsResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.streamjury.v1.TicketResultR\aresults\"\x9d\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.streamjury.v1.TicketResultR\aresults\"\xb3\x01\n" +
 	"\fTicketResult\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantR\x05grant\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x04 \x01(\bR\tisRevoked\"\xca\x03\n" +
+	"is_revoked\x18\x04 \x01(\bR\tisRevoked\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xca\x03\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
@@ -2127,7 +2165,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	" \x01(\fR\x10releaseSignature\x12A\n" +
 	"\x0eprevious_route\x18\v \x01(\v2\x1a.streamjury.v1.StreamRouteR\rpreviousRoute\x12$\n" +
 	"\x0emissing_key_id\x18Z \x01(\x06R\fmissingKeyIdJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"!\n" +
-	"\x13IssueTicketResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xee\x05\n" +
+	"\x13IssueTicketResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x9b\x06\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
@@ -2147,7 +2185,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0flimited_tickets\x18\x0e \x03(\v2\x15.streamjury.v1.TicketR\x0elimitedTickets\x12$\n" +
 	"\x0eledger_time_ms\x18\x0f \x01(\x03R\fledgerTimeMs\x12\x14\n" +
 	"\x05stale\x18\x10 \x01(\bR\x05stale\x124\n" +
-	"\x16keeps_previous_tickets\x18\x11 \x01(\bR\x14keepsPreviousTickets\x12!\n" +
+	"\x16keeps_previous_tickets\x18\x11 \x01(\bR\x14keepsPreviousTickets\x12+\n" +
+	"\x12closure_seen_at_ms\x18\x12 \x01(\x03R\x0fclosureSeenAtMs\x12!\n" +
 	"\frenewal_pass\x18P \x01(\tR\vrenewalPassJ\x04\b\x05\x10\x06\".\n" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
@@ -2156,11 +2195,13 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x1aListAdmittedStreamsRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
-	"\fknown_digest\x18\x03 \x01(\x06R\vknownDigest\"o\n" +
+	"\fknown_digest\x18\x03 \x01(\x06R\vknownDigest\"\xb0\x01\n" +
 	"\x1bListAdmittedStreamsResponse\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\"\n" +
-	"\rpoll_after_ms\x18\x03 \x01(\x03R\vpollAfterMs\"c\n" +
+	"\rpoll_after_ms\x18\x03 \x01(\x03R\vpollAfterMs\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12)\n" +
+	"\x10issuer_addresses\x18\x05 \x03(\tR\x0fissuerAddresses\"c\n" +
 	"\x14ReleaseTicketRequest\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x17\n" +

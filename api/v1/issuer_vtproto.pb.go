@@ -77,6 +77,7 @@ func (m *TicketResult) CloneVT() *TicketResult {
 	r.ErrorCode = m.ErrorCode
 	r.ErrorMessage = m.ErrorMessage
 	r.IsRevoked = m.IsRevoked
+	r.Stale = m.Stale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +156,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.LedgerTimeMs = m.LedgerTimeMs
 	r.Stale = m.Stale
 	r.KeepsPreviousTickets = m.KeepsPreviousTickets
+	r.ClosureSeenAtMs = m.ClosureSeenAtMs
 	r.RenewalPass = m.RenewalPass
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -239,10 +241,16 @@ func (m *ListAdmittedStreamsResponse) CloneVT() *ListAdmittedStreamsResponse {
 	r := new(ListAdmittedStreamsResponse)
 	r.Digest = m.Digest
 	r.PollAfterMs = m.PollAfterMs
+	r.Stale = m.Stale
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Names = tmpContainer
+	}
+	if rhs := m.IssuerAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IssuerAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -861,6 +869,9 @@ func (this *TicketResult) EqualVT(that *TicketResult) bool {
 	if this.IsRevoked != that.IsRevoked {
 		return false
 	}
+	if this.Stale != that.Stale {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1015,6 +1026,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if this.KeepsPreviousTickets != that.KeepsPreviousTickets {
 		return false
 	}
+	if this.ClosureSeenAtMs != that.ClosureSeenAtMs {
+		return false
+	}
 	if this.RenewalPass != that.RenewalPass {
 		return false
 	}
@@ -1095,6 +1109,18 @@ func (this *ListAdmittedStreamsResponse) EqualVT(that *ListAdmittedStreamsRespon
 	}
 	if this.PollAfterMs != that.PollAfterMs {
 		return false
+	}
+	if this.Stale != that.Stale {
+		return false
+	}
+	if len(this.IssuerAddresses) != len(that.IssuerAddresses) {
+		return false
+	}
+	for i, vx := range this.IssuerAddresses {
+		vy := that.IssuerAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1920,6 +1946,16 @@ func (m *TicketResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsRevoked {
 		i--
 		if m.IsRevoked {
@@ -2135,6 +2171,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.ClosureSeenAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosureSeenAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.KeepsPreviousTickets {
 		i--
@@ -2399,6 +2442,25 @@ func (m *ListAdmittedStreamsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IssuerAddresses) > 0 {
+		for iNdEx := len(m.IssuerAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IssuerAddresses[iNdEx])
+			copy(dAtA[i:], m.IssuerAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IssuerAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PollAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PollAfterMs))
@@ -3700,6 +3762,9 @@ func (m *TicketResult) SizeVT() (n int) {
 	if m.IsRevoked {
 		n += 2
 	}
+	if m.Stale {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3826,6 +3891,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.KeepsPreviousTickets {
 		n += 3
 	}
+	if m.ClosureSeenAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosureSeenAtMs))
+	}
 	l = len(m.RenewalPass)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3889,6 +3957,15 @@ func (m *ListAdmittedStreamsResponse) SizeVT() (n int) {
 	}
 	if m.PollAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PollAfterMs))
+	}
+	if m.Stale {
+		n += 2
+	}
+	if len(m.IssuerAddresses) > 0 {
+		for _, s := range m.IssuerAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4687,6 +4764,26 @@ func (m *TicketResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5546,6 +5643,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsPreviousTickets = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosureSeenAtMs", wireType)
+			}
+			m.ClosureSeenAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClosureSeenAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewalPass", wireType)
@@ -5910,6 +6026,58 @@ func (m *ListAdmittedStreamsResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerAddresses = append(m.IssuerAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,9 +43,13 @@ func (c *subscribeCommand) Run(s *session) error {
 	signal.Notify(brokenPipes, syscall.SIGPIPE)
 	defer signal.Stop(brokenPipes)
 
+	var names []string
+	for _, source := range request.Sources {
+		names = append(names, source.StreamName)
+	}
 	printer := eventPrinter{
 		output: bufio.NewWriterSize(s.streams.Output, 64<<10), logger: s.newLogger(), isJSON: s.JSON, hasSubjects: c.WithSubjects,
-		hasNames: isWatchlist(c.Streams), arguments: map[string]bool{}, isSubscribed: map[string]bool{},
+		hasNames: isWatchlist(names), progress: newWatchProgress(names),
 	}
 	if c.CursorFile != "" {
 		if printer.file, err = subscriber.OpenCursorFile(c.CursorFile); err != nil {
@@ -55,9 +59,6 @@ func (c *subscribeCommand) Run(s *session) error {
 		if err := printer.file.Resume(&request); err != nil {
 			return err
 		}
-	}
-	for _, source := range request.Sources {
-		printer.arguments[source.StreamName] = true
 	}
 	receiver := subscriber.NewClient(subscriber.Config{Logger: printer.logger})
 	defer receiver.Close()
@@ -70,19 +71,20 @@ func (c *subscribeCommand) Run(s *session) error {
 		return err
 	}
 	defer printer.watchlist.Close()
+	printer.progress.getListingStatus = printer.watchlist.GetListingStatus
 
 	if err = printer.printEvents(s.ctx, c.Count); errors.Is(err, syscall.EPIPE) {
 		err = nil
 	}
-	if printer.lastLoss != nil {
-		return incompleteError{errors.Join(printer.lastLoss, err)}
+	if loss := cmp.Or(printer.lastGap, printer.progress.findRefusal(err)); loss != nil {
+		return incompleteError{errors.Join(loss, err)}
 	}
 	return err
 }
 
-// isWatchlist reports whether the arguments can select several streams, so that each line must name its own.
-func isWatchlist(arguments []string) bool {
-	return len(arguments) > 1 || protocol.IsWildcard(arguments[0])
+// isWatchlist reports whether names can select several streams, so that each line must name its own.
+func isWatchlist(names []string) bool {
+	return len(names) > 1 || protocol.IsWildcard(names[0])
 }
 
 func (c *subscribeCommand) newRequest(s *session) (request subscriber.WatchRequest, err error) {

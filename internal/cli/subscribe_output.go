@@ -12,7 +12,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -40,10 +39,9 @@ type eventPrinter struct {
 	output                        *bufio.Writer
 	logger                        *slog.Logger
 	isJSON, hasNames, hasSubjects bool
-	// arguments has the names and wildcards that have not ended, and isSubscribed the streams with an open subscription.
-	arguments, isSubscribed map[string]bool
-	hasStarted, hasPrinted  bool
-	lastLoss                error
+	progress                      *watchProgress
+	hasPrinted                    bool
+	lastGap                       error
 }
 
 // printEvents prints count messages or, with count 0, all until ctx ends. It flushes whenever it has to wait.
@@ -83,7 +81,7 @@ func (p *eventPrinter) saveCursors() error {
 	if err := p.output.Flush(); err != nil || p.file == nil {
 		return err
 	}
-	return p.file.Save(p.watchlist.GetCursors())
+	return p.file.SaveWatchlist(p.watchlist)
 }
 
 func (p *eventPrinter) handleEvent(event *subscriber.Event) error {
@@ -96,37 +94,27 @@ func (p *eventPrinter) handleEvent(event *subscriber.Event) error {
 			p.logger.Warn("the relays have no last value that matches, so the first output is a new message; publish --retain keeps that of a subject", "stream", name)
 		}
 	case subscriber.EventSubscribed:
-		p.isSubscribed[name], p.hasStarted = true, true
+		p.progress.recordSubscription(name)
 		p.logger.Info("subscribed", "stream", name)
 	case subscriber.EventGap:
 		p.logger.Warn("gap in the stream", "stream", name, "error", event.Gap)
-		p.lastLoss = fmt.Errorf("stream %q: %w", name, event.Gap)
+		p.lastGap = fmt.Errorf("stream %q: %w", name, event.Gap)
 	case subscriber.EventError:
 		return p.handleFailure(event)
 	}
 	return nil
 }
 
-// handleFailure returns the error that ends the command: that of an argument that has never worked, or of the last one to end.
+// handleFailure returns the error that ends the command.
 func (p *eventPrinter) handleFailure(event *subscriber.Event) error {
-	name, err := event.StreamName, event.Err
-	wasSubscribed, isClosed := p.isSubscribed[name], errors.Is(err, subscriber.ErrUnknownStream)
-	isFinal := isClosed || errors.Is(err, subscriber.ErrDenied) || errors.Is(err, subscriber.ErrUntrusted)
-	if delete(p.isSubscribed, name); p.arguments[name] {
-		hasWorked := wasSubscribed || event.Cursor != 0 && len(p.arguments) > 1 || protocol.IsWildcard(name) && p.hasStarted
-		if isFinal {
-			delete(p.arguments, name)
-		}
-		if !hasWorked || len(p.arguments) == 0 {
-			return err
-		}
+	wasSubscribed := p.progress.isSubscribed[event.StreamName]
+	if err := p.progress.recordFailure(event); err != nil {
+		return err
 	}
-	if isClosed && wasSubscribed {
-		p.logger.Info("the stream is closed", "stream", name)
-		return nil
-	}
-	if p.logger.Warn("cannot follow the stream", "stream", name, "error", err); isFinal {
-		p.lastLoss = err
+	if wasSubscribed && errors.Is(event.Err, subscriber.ErrUnknownStream) {
+		p.logger.Info("the stream is closed", "stream", event.StreamName)
+	} else {
+		p.logger.Warn("cannot follow the stream", "stream", event.StreamName, "error", event.Err)
 	}
 	return nil
 }

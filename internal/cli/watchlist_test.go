@@ -59,5 +59,12 @@ func TestOneProcessPublishesAndResumesManyStreams(t *testing.T) {
 	mustRun("eq.AAPL 1\neq.IBM 2\n", "publish", "quotes", "--with-subjects", "--retain")
 	mustRun(`{"subject": "eq.MSFT", "payload": 3, "retain": true}`+"\n"+`{"payload": "4"}`, "publish", "quotes", "--json")
 	require.Equal(t, []string{"1", "2", "3"}, mustRun("", "subscribe", "quotes", "--latest", "--subject", "eq.*", "--count", "3"))
+	latest := []string{"subscribe", "quotes", "--latest", "--cursor-file", filepath.Join(t.TempDir(), "cursors"), "--count", "2"}
+	require.Equal(t, []string{"1", "2"}, mustRun("", latest...))
+	mustRun("eq.AAPL 5\neq.MSFT 6\n", "publish", "quotes", "--with-subjects", "--retain")
+	require.Equal(t, []string{"3", "4"}, mustRun("", latest...), "a cursor file resumes among the last values")
+	require.Equal(t, []string{"5", "6"}, mustRun("", latest...))
+	wildcardURL := mustRun("", "stream", "url", "scores/a*")[0]
+	require.Equal(t, []string{"scores/a b\t1-1"}, mustRun("", "subscribe", wildcardURL, "--latest", "--count", "1"))
 	require.Equal(t, 2, run("", "subscribe", "scores/*", "--after", "5").exitCode)
 }

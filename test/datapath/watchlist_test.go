@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
-	"github.com/streamjury/streamjury/internal/stream/issuerclient"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -45,11 +46,9 @@ func newWatchedNetwork(t *testing.T, names ...string) *watchedNetwork {
 }
 
 func (n *watchedNetwork) countListedStreams() (count int) {
-	pool := issuerclient.NewPool(nil)
-	defer pool.Close()
 	for _, running := range n.issuers {
-		trust, request := issuerclient.Trust{ServiceKey: n.sponsor.ServiceKey.Public()}, &apiv1.ListAdmittedStreamsRequest{Token: n.newToken(issuer.Claims{})}
-		response, _ := pool.ListStreams(n.ctx, trust, []string{running.address}, request)
+		client := apiv1connect.NewIssuerServiceClient(http.DefaultClient, running.browserURL)
+		response, _ := client.ListAdmittedStreams(n.ctx, &apiv1.ListAdmittedStreamsRequest{Token: n.newToken(issuer.Claims{})})
 		count += len(response.GetNames())
 	}
 	return count

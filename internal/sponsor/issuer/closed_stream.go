@@ -18,17 +18,31 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
+// maxViewDelay is the time within which a view that is in contact with the ledger has a change.
+const maxViewDelay = time.Second
+
 // closedStream is a stream that has left the view. Its relays still serve their history for the retention time.
 type closedStream struct {
 	id protocol.StreamID
 	// route is nil if the issuer did not see the stream open.
 	route *apiv1.StreamRoute
+	// removedAt is when the stream left the view, or 0.
+	removedAt protocol.Timestamp
 	// record is nil until the ledger has confirmed the closure.
 	record atomic.Pointer[apiv1.Stream]
 	// requeriedAt is the Unix time, in seconds, of the last query for the end of the last run.
 	requeriedAt atomic.Int64
 	// isQueried belongs to confirmClosures.
 	isQueried bool
+}
+
+// getPromptRemovalTime returns Grant.closure_seen_at_ms. A later removal than the closure's round explains may have been delayed by
+// a partition, during which this issuer still granted the stream.
+func (c *closedStream) getPromptRemovalTime(sealedAtMs, roundMs int64) int64 {
+	if delayMs := int64(c.removedAt) - sealedAtMs; delayMs > 0 && delayMs <= roundMs+maxViewDelay.Milliseconds() {
+		return int64(c.removedAt)
+	}
+	return 0
 }
 
 func (i *Issuer) recordClosure(closed *closedStream) {
@@ -84,6 +98,7 @@ func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *
 	route, isFinal := applyLastKeys(known, record, routes.GetOwnSponsor())
 	if grant := i.issueFinalGrant(request, claims, route, now); grant != nil && (isFinal || request.GetPreviousRoute() != nil) {
 		grant.LaunchTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), !isFinal
+		grant.ClosureSeenAtMs = closed.getPromptRemovalTime(route.GetClosedAtMs(), routes.Parameters.GetRoundMs())
 		return grant, refusal
 	}
 	return nil, refusal

@@ -79,3 +79,11 @@ func TestLastRouteIsFinalWhateverKeysWereMissed(t *testing.T) {
 		require.Zero(t, protocol.CountLaterChanges(route, record), name)
 	}
 }
+
+func TestOnlyAPromptRemovalDatesAClosure(t *testing.T) {
+	const sealedAtMs, roundMs = 10_000, 2000
+	for removedAt, expected := range map[protocol.Timestamp]int64{0: 0, 11_500: 11_500, 14_000: 0} {
+		require.Equal(t, expected, (&closedStream{removedAt: removedAt}).getPromptRemovalTime(sealedAtMs, roundMs))
+	}
+	require.Zero(t, (&closedStream{removedAt: 1_800_000_000_000}).getPromptRemovalTime(0, roundMs), "the rules date no closure")
+}

@@ -45,7 +45,7 @@ func (i *Issuer) getRoutes() *routeTable {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
 		for _, stream := range removed {
 			delete(routes.streamsByName, previous.Routes[stream].GetName())
-			i.recordClosure(&closedStream{id: stream, route: previous.Routes[stream]})
+			i.recordClosure(&closedStream{id: stream, route: previous.Routes[stream], removedAt: i.getTime()})
 		}
 		for _, route := range changed {
 			routes.streamsByName[route.GetName()] = protocol.StreamID(route.GetStreamId())

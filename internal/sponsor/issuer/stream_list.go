@@ -110,6 +110,7 @@ func (i *Issuer) ListAdmittedStreams(ctx context.Context, request *apiv1.ListAdm
 	_, _ = digest.Write([]byte(strings.Join(names, "\x00")))
 	response := &apiv1.ListAdmittedStreamsResponse{
 		Digest: digest.Sum64() | 1, PollAfterMs: i.listings.reserveDelay(cmp.Or(claims.Subject, getCallerHost(ctx)), now, wire.GetRetentionTime(i.epochLength)/2).Milliseconds(),
+		Stale: !i.config.View.IsConnected(), IssuerAddresses: routes.getIssuerAddresses(),
 	}
 	if response.Digest != request.GetKnownDigest() {
 		response.Names = names

@@ -53,6 +53,7 @@ func (i *Issuer) IssueTickets(ctx context.Context, request *apiv1.IssueTicketsRe
 		if refusal, isRefused := errors.AsType[*connect.Error](err); isRefused {
 			result.ErrorCode, result.ErrorMessage, outcome = uint32(refusal.Code()), refusal.Message(), "refused"
 			result.IsRevoked = errors.Is(err, errRevoked)
+			result.Stale = result.IsRevoked && !i.config.View.IsConnected()
 		} else if grant.GetTicket().GetBestEffort() {
 			outcome = "best_effort"
 		}

@@ -33,16 +33,28 @@ type grantExchange struct {
 	hasFailed map[string]bool
 }
 
+// errStaleRevocation is the answer of an issuer that would not know of the revocation's end.
+var errStaleRevocation = fmt.Errorf("%w", ErrRevoked)
+
+// requestFromAny lets only a current issuer override a stale one's revocation.
 func (e grantExchange) requestFromAny(ctx context.Context, addresses []string) (*validGrant, error) {
-	return callAnyIssuer(addresses, func(address string) (*validGrant, error) {
+	isRevoked := false
+	next, err := callAnyIssuer(addresses, func(address string) (*validGrant, error) {
 		next, err := e.callIssuer(ctx, address, e.request)
+		if isRevoked = isRevoked || errors.Is(err, errStaleRevocation); isRevoked && err == nil && next.grant.GetStale() {
+			next, err = nil, errStaleRevocation
+		}
 		e.hasFailed[address] = err != nil
 		return next, err
 	})
+	if isRevoked && err != nil && !errors.Is(err, ErrUnknownStream) && overload.FindRefusal(err) == nil {
+		return nil, ErrRevoked
+	}
+	return next, err
 }
 
 // callAnyIssuer returns the first result. ErrUnknownStream and ErrRevoked end it at once, because they come from the ledger,
-// and so does an overloaded issuer, because the others have the same storm.
+// and so does an overloaded issuer, because the others have the same storm. A stale answer counts as a denial.
 func callAnyIssuer[Result any](addresses []string, call func(address string) (*Result, error)) (*Result, error) {
 	var denials, failures []error
 	for _, address := range addresses {
@@ -50,6 +62,8 @@ func callAnyIssuer[Result any](addresses []string, call func(address string) (*R
 			break
 		}
 		switch next, err := call(address); {
+		case errors.Is(err, errStaleRevocation) || errors.Is(err, errStaleListing):
+			denials = append(denials, err)
 		case err == nil || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrRevoked) || overload.FindRefusal(err) != nil:
 			return next, err
 		case errors.Is(err, ErrDenied): // This issuer may lack a new token secret.
@@ -76,7 +90,9 @@ func (e grantExchange) callIssuer(ctx context.Context, address string, request *
 	issuer := e.held.issuer
 	issuer.Address = address
 	result, err := e.pool.requestTicket(ctx, issuer, request)
-	if result.GetIsRevoked() {
+	if result.GetIsRevoked() && result.GetStale() {
+		return nil, errStaleRevocation
+	} else if result.GetIsRevoked() {
 		return nil, ErrRevoked
 	}
 	if err == nil && result.GetErrorCode() != 0 {

@@ -42,6 +42,12 @@ type Issuer struct {
 // getSponsor returns what all issuers of the sponsor have in common.
 func (i Issuer) getSponsor() Issuer { return Issuer{Trust: i.Trust, IsRenewal: i.IsRenewal} }
 
+// source is the issuer's address and the pinned key of a stream's URL. One key may be a sponsor's in several networks.
+type source struct {
+	address   string
+	pinnedKey identity.PublicKey
+}
+
 // Pool keeps one connection for each issuer. It is safe for concurrent use.
 type Pool struct {
 	dial         transport.DialFunc
@@ -51,6 +57,8 @@ type Pool struct {
 	retryTimes *lru.Cache[Issuer, time.Time]
 	// failureTimes holds, by address, when an issuer last left a request unanswered or refused it as overloaded.
 	failureTimes *lru.Cache[string, time.Time]
+	// registeredAddresses holds the sponsor's issuers, as the latest grant or listing has named them.
+	registeredAddresses *lru.Cache[source, []string]
 	// silences is keyed by Issuer.getSponsor.
 	silences  *lru.Cache[Issuer, *retry.Silence]
 	seed      maphash.Seed
@@ -66,6 +74,7 @@ func NewPool(dial transport.DialFunc, certificate ...tls.Certificate) *Pool {
 	pool.connections, _ = lru.NewWithEvict(maxIssuerCount, func(_ Issuer, connection *issuerConnection) { connection.http.CloseIdleConnections() })
 	pool.retryTimes, _ = lru.New[Issuer, time.Time](maxIssuerCount)
 	pool.failureTimes, _ = lru.New[string, time.Time](maxIssuerCount)
+	pool.registeredAddresses, _ = lru.New[source, []string](maxIssuerCount)
 	pool.silences, _ = lru.New[Issuer, *retry.Silence](maxIssuerCount)
 	if len(certificate) == 0 {
 		pool.budget = &retry.Budget{Burst: retryBurst, Interval: retryInterval}
@@ -94,16 +103,30 @@ func Call[Request, Response any](ctx context.Context, pool *Pool, issuer Issuer,
 	return response, err
 }
 
+// recordAddresses keeps what a current issuer has named over the addresses of a stale one.
+func (p *Pool) recordAddresses(origin source, addresses []string, isStale bool) {
+	if len(addresses) > 0 && (!isStale || !p.registeredAddresses.Contains(origin)) {
+		p.registeredAddresses.Add(origin, addresses)
+	}
+}
+
+// listAddresses returns the address of origin, and those that the pool has learned through it.
+func (p *Pool) listAddresses(origin source) []string {
+	registered, _ := p.registeredAddresses.Get(origin)
+	return append([]string{origin.address}, registered...)
+}
+
 // rankAddresses returns the distinct addresses in the pool's own random order, so that clients spread over the issuers and
-// one client's subscriptions share requests. Those that have failed recently follow, the latest failure last.
-func (p *Pool) rankAddresses(addresses []string) []string {
+// one client's subscriptions share requests. Those of deferred follow, and then those that have failed recently, the latest failure last.
+func (p *Pool) rankAddresses(addresses []string, deferred ...string) []string {
 	oldest := time.Now().Add(-failureLifetime)
 	getRecency := func(address string) time.Duration {
 		failedAt, _ := p.failureTimes.Peek(address)
 		return max(0, failedAt.Sub(oldest))
 	}
 	return slices.Compact(slices.SortedFunc(slices.Values(addresses), func(left, right string) int {
-		return cmp.Or(cmp.Compare(getRecency(left), getRecency(right)), cmp.Compare(maphash.String(p.seed, left), maphash.String(p.seed, right)))
+		return cmp.Or(cmp.Compare(getRecency(left), getRecency(right)), cmp.Compare(slices.Index(deferred, left), slices.Index(deferred, right)),
+			cmp.Compare(maphash.String(p.seed, left), maphash.String(p.seed, right)))
 	}))
 }
 

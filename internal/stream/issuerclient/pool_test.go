@@ -122,3 +122,11 @@ func TestQueueNoticeExtendsTheTimeout(t *testing.T) {
 		require.Equal(t, 18*time.Second+requestTimeout, time.Since(startedAt))
 	})
 }
+
+func TestDeferredAddressPrecedesOnlyTheFailedOnes(t *testing.T) {
+	pool := NewPool(nil)
+	pool.failureTimes.Add("failed:1", time.Now())
+	for _, expected := range [][]string{{"a:1", "b:1", "failed:1"}, {"b:1", "a:1", "failed:1"}} {
+		require.Equal(t, expected, pool.rankAddresses([]string{"failed:1", "a:1", "b:1"}, expected[1]))
+	}
+}

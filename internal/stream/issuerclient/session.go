@@ -51,7 +51,7 @@ type Session struct {
 	MissingKey atomic.Uint64
 
 	pool              *Pool
-	firstAddress      string
+	source            source
 	fallbackAddresses []string
 	streamName        string
 	subscriberKey     identity.PrivateKey
@@ -63,15 +63,15 @@ type Session struct {
 
 // joinTime describes a session's first grant.
 type joinTime struct {
-	timeMs, ledgerTimeMs int64
-	isStale              bool
+	timeMs  int64
+	isStale bool
 }
 
-// followsClosure reports whether the stream of lastRoute had closed before the join, unknown to the issuer. The ledger dates a
-// closure by its last seal, so one in the round that a current issuer had is taken to follow the join.
-func (j *joinTime) followsClosure(lastRoute *apiv1.StreamRoute) bool {
-	closedAtMs := lastRoute.GetClosedAtMs()
-	return j != nil && closedAtMs != 0 && closedAtMs <= j.timeMs && (j.isStale || j.ledgerTimeMs < closedAtMs)
+// mayFollowClosure reports whether the stream of last may have closed before the join, unknown to the issuer. The ledger dates a
+// closure by its last seal. An issuer notices a partition only after seconds, so a current grant alone orders nothing in that round.
+func (j *joinTime) mayFollowClosure(last *apiv1.Grant) bool {
+	closedAtMs := last.GetRoute().GetClosedAtMs()
+	return j != nil && closedAtMs != 0 && closedAtMs <= j.timeMs && (j.isStale || last.GetClosureSeenAtMs() <= j.timeMs)
 }
 
 // sessionState is what the latest grant established.
@@ -101,7 +101,7 @@ type validGrant struct {
 
 // NewSession opens no connection. pinnedKey is the sponsor key or the service key.
 func (p *Pool) NewSession(address string, pinnedKey identity.PublicKey, streamName string, subscriberKey identity.PrivateKey) *Session {
-	session := &Session{pool: p, firstAddress: address, streamName: streamName, subscriberKey: subscriberKey}
+	session := &Session{pool: p, source: source{address, pinnedKey}, streamName: streamName, subscriberKey: subscriberKey}
 	session.state.Store(&sessionState{issuer: Issuer{Address: address, Trust: Trust{ServiceKey: pinnedKey, SponsorKey: pinnedKey}}})
 	return session
 }
@@ -117,7 +117,7 @@ func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
 // whose route is no older than the last. An error that matches ErrDenied or ErrUnknownStream is final for this token, and
 // so is ErrUntrusted before the first grant. After any other the caller may retry; GetRetryDelay says when.
 //
-// A grant is for another stream than the last only if that one had closed before the session's first grant.
+// A grant is for another stream than the last only if that one may have closed before the session's first grant.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
 	state := s.state.Load()
 	grant, err := s.exchangeGrant(ctx, token, state, nil)
@@ -125,7 +125,7 @@ func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant,
 		grant, err = s.exchangeGrant(ctx, token, state, state.decodeRoute())
 	}
 	if closure, hasGrant := errors.AsType[*ClosedStreamError](err); hasGrant {
-		if s.join.Load().followsClosure(closure.Grant.GetRoute()) {
+		if s.join.Load().mayFollowClosure(closure.Grant) {
 			rejoining := *state
 			rejoining.ticket = nil
 			if grant, err := s.exchangeGrant(ctx, token, &rejoining, nil); !errors.Is(err, ErrUnknownStream) {
@@ -151,7 +151,7 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, state *sessio
 	} else if state.stream.ID != 0 { // No issuer that has missed the closure answers.
 		exchange.request.KnownStreamId, exchange.request.KnownRouteVersion = uint32(state.stream.ID), math.MaxUint64
 	}
-	addresses := s.pool.rankAddresses(slices.Concat([]string{s.firstAddress}, state.addresses, s.fallbackAddresses))
+	addresses := s.pool.rankAddresses(slices.Concat(s.pool.listAddresses(s.source), state.addresses, s.fallbackAddresses))
 	next, err := exchange.requestFromAny(ctx, addresses)
 	if err == nil && next.grant.GetStale() {
 		next, err = exchange.findNewerGrant(ctx, next, s.fallbackAddresses)
@@ -167,7 +167,8 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, state *sessio
 	}
 	s.state.Store(new(next.sessionState))
 	s.closure.Store(nil)
-	s.join.CompareAndSwap(nil, &joinTime{timeMs: next.grant.GetTimeMs(), ledgerTimeMs: next.ledgerTimeMs, isStale: next.grant.GetStale()})
+	s.join.CompareAndSwap(nil, &joinTime{timeMs: next.grant.GetTimeMs(), isStale: next.grant.GetStale()})
+	s.pool.recordAddresses(s.source, next.addresses, next.grant.GetStale())
 	return next.grant, nil
 }
 

@@ -32,7 +32,7 @@ export interface SubscribeOptions {
   signal?: AbortSignal;
 }
 
-/** The options of a subscription apply to each stream. Its start applies to those that exist at first; a later one starts with its first message. */
+/** The options of a subscription apply to each stream. Its start applies to those that exist at first; a later one starts with its first message, as does one whose first attempt has failed, unless startAtLatest is set. */
 export interface WatchOptions extends Omit<SubscribeOptions, "streamName" | "afterSequence" | "onStatus"> {
   /** A name that ends with "*" selects every stream with that prefix that the token admits, now or later. */
   streamNames: string[];

@@ -24,7 +24,7 @@ export class Subscription implements AsyncIterable<Message | Gap> {
     return new Subscription(driver);
   }
 
-  /** The afterSequence with which a later subscription gets exactly the rest. It is 0 until the loop has had the last values. Until it has reached since, pass that too. */
+  /** The afterSequence with which a later subscription gets exactly the rest. It is 0 until the loop has had the last values, and precedes every message until it has had a gap at the start. Until it has reached since, pass that too. */
   get cursor(): bigint {
     return this.driver.reader.cursor;
   }

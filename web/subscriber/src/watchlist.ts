@@ -26,8 +26,8 @@ interface Follower {
   readonly streamName: string;
   /** The wildcard that selects the stream, unless the options name it. */
   readonly lister: StreamLister | undefined;
-  /** The options' start applies until the stream has a cursor. */
-  readonly isOriginal: boolean;
+  /** The options' start applies until the stream has a cursor. Every retry is a resume, except that last values replace the messages before them. */
+  isOriginal: boolean;
   /** Follows the last event that the application has taken. */
   cursor: bigint;
   driver?: Driver;
@@ -146,22 +146,26 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
     return this.sleep(getBackoff(minRetryDelayMs, failureCount, maxRetryDelayMs) * (1 - Math.random() / 2));
   }
 
-  /** Only a stream's closure removes it, so a lagging issuer does no harm. */
+  /**
+   * Waits for no subscription and no consumer, so that each stream which outlasts the interval between two listings is found.
+   * Only a stream's closure removes it, so a lagging issuer does no harm.
+   */
   private async followListing(lister: StreamLister, resolveFirst: () => void, rejectFirst: (error: Error) => void): Promise<void> {
     let [isFirst, failureCount, failingSince, lastError] = [true, 0, getTime(), ""];
+    let isErrorWaiting = false;
     while (!this.isClosed) {
       try {
         const { names, delayMs } = await lister.listNames(this.lifetime.signal);
-        await this.addFollowers(names, lister, isFirst);
-        resolveFirst();
+        const attempts = this.addFollowers(names, lister, isFirst);
+        if (isFirst) void attempts.then(resolveFirst);
         await this.sleep(delayMs);
         [isFirst, failureCount, failingSince, lastError] = [false, 0, getTime(), ""];
       } catch (thrown) {
         const error = convertToError(thrown);
-        if (getRefusal(error) ? getRefusal(error) !== lastError : !lastError && getTime() - failingSince >= this.settings.openTimeout) {
+        if (!isErrorWaiting && (getRefusal(error) ? getRefusal(error) !== lastError : !lastError && getTime() - failingSince >= this.settings.openTimeout)) {
           if (isFirst) return rejectFirst(error);
-          lastError = getRefusal(error) || "timeout";
-          await this.offerEvent({ kind: "error", streamName: lister.pattern, error });
+          [lastError, isErrorWaiting] = [getRefusal(error) || "timeout", true];
+          void this.offerEvent({ kind: "error", streamName: lister.pattern, error }, () => (isErrorWaiting = false));
         }
         await this.sleepAfterFailure(failureCount++);
       }
@@ -217,6 +221,7 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
       } catch (thrown) {
         const error = convertToError(thrown);
         follower.cursor = getHigher(follower.cursor, follower.driver?.idleCursor ?? 0n);
+        follower.isOriginal &&= this.options.startAtLatest ?? false;
         const isForgotten = lister !== undefined && error instanceof AccessError && error.reason === "unknown-stream";
         if (failureCount === 0 || (getRefusal(error) || lastError) !== lastError) await this.offerEvent({ kind: "error", streamName, error });
         if (isForgotten) return this.forgetStream(follower, lister);

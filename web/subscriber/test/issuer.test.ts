@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { AccessError } from "../src/api.js";
-import { IssuerSession } from "../src/driver/issuer.js";
+import { IssuerSession, RevokedError } from "../src/driver/issuer.js";
 import { BusyError, IssuerPool } from "../src/driver/issuer_pool.js";
 import { parseOptions } from "../src/driver/options.js";
 import { type IssueTicketRequest, IssueTicketsRequestSchema, IssueTicketsResponseSchema } from "../src/generated/streamjury/v1/issuer_pb.js";
@@ -29,6 +29,11 @@ function grantRoute(view: { routeVersion: bigint; streamId?: number; publisher?:
     const response = create(IssueTicketsResponseSchema, { results: await Promise.all(requests.map(answerRequest)) });
     return new Response(toBinary(IssueTicketsResponseSchema, response), { headers: { "Content-Type": "application/proto" } });
   };
+}
+
+function refuseAsRevoked(stale: boolean): Handler {
+  const response = create(IssueTicketsResponseSchema, { results: [{ isRevoked: true, stale }] });
+  return async () => new Response(toBinary(IssueTicketsResponseSchema, response), { headers: { "Content-Type": "application/proto" } });
 }
 
 function answerWith(status: number, body: string): Handler {
@@ -61,6 +66,22 @@ test("one issuer's denial is final only if no other grants", async (context) => 
   const requestGrant = openSession(context);
   await assert.rejects(requestGrant(denying, down), { reason: "denied" });
   await requestGrant(denying, grantRoute({ routeVersion: 1n }));
+});
+
+test("only a current issuer overrides a stale one's revocation", async (context) => {
+  const requestGrant = openSession(context);
+  await requestGrant(refuseAsRevoked(true), grantRoute({ routeVersion: 1n }));
+  await assert.rejects(requestGrant(refuseAsRevoked(false), grantRoute({ routeVersion: 1n })), RevokedError);
+  for (const second of [grantRoute({ routeVersion: 1n, stale: true }), denying, down]) await assert.rejects(requestGrant(refuseAsRevoked(true), second), RevokedError);
+});
+
+test("an early grant of another account replaces the ticket", async (context) => {
+  const requestGrant = openSession(context);
+  const [previous, next] = [await requestGrant(grantRoute({ routeVersion: 1n }), down), await requestGrant(grantRoute({ routeVersion: 1n }), down)];
+  previous.message.renewAtMs = 1n;
+  assert.ok(next.inheritTicket(previous));
+  next.ticket.revocationTag = 1n;
+  assert.equal(next.inheritTicket(previous), undefined);
 });
 
 test("a stale grant yields to a newer route, and the route never moves back", async (context) => {

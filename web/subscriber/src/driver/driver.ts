@@ -118,8 +118,7 @@ export class Driver {
           await this.changed.wait();
         }
         for (const batch of batches) {
-          for (const delivery of this.reader.readDelivery(await batch)) {
-            if (this.closed) return;
+          for (const delivery of this.reader.readDelivery(await batch, () => this.closed !== undefined)) {
             if (includesLive || delivery.kind !== "live") yield delivery;
           }
         }
@@ -253,7 +252,7 @@ export class Driver {
         return void this.receipts.signLossReport(this.createStatement(this.primaryRelayId, action.service)).then((report) => link?.sendReceipt(report));
       case ActionKind.Start: {
         this.isBeforeLive = true;
-        const gap = this.reader.start(action.after, this.core.start.head, this.keeper.credentials.grant.stream.id);
+        const gap = this.reader.start(action.after, this.core.start.head, this.keeper.credentials.grant.stream.id, action.isUncertain);
         return gap && this.queue.addEntry(gap);
       }
       case ActionKind.Deliver:

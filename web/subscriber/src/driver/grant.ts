@@ -94,7 +94,8 @@ export class Grant {
   inheritTicket(previous: Grant): Grant | undefined {
     const { renewAtMs, reportRight } = previous.message;
     const hasSamePlacement = !this.hasNewStream && this.ticket.slot === previous.ticket.slot && this.ticket.bestEffort === previous.ticket.bestEffort;
-    if (this.message.timeMs >= renewAtMs || !hasSamePlacement || !areBytesEqual(this.route.serviceKey, previous.route.serviceKey)) {
+    const hasSameTag = this.ticket.revocationTag === previous.ticket.revocationTag; // The previous account may be revoked.
+    if (this.message.timeMs >= renewAtMs || !hasSamePlacement || !hasSameTag || !areBytesEqual(this.route.serviceKey, previous.route.serviceKey)) {
       return undefined;
     }
     const message = { ...this.message, ticket: previous.ticket, reportRight, longTicket: this.message.longTicket ?? this.ticket };

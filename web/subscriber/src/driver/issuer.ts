@@ -4,7 +4,6 @@ import { codeFromString } from "@connectrpc/connect/protocol-connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { AccessError } from "../api.js";
 import { type Grant as GrantMessage, IssuerService, type IssueTicketRequest, IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
-import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
 import type { WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
 import { second, type Time } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
@@ -22,9 +21,9 @@ const wireVersion = 3;
 /** Covers a handshake and a request on a slow path. */
 const requestTimeoutMs = 5000;
 /** Bounds the other issuers that are asked after a denial or a stale grant. An expired token, or an outage of the ledger, gives the same answer at all of them. */
-const maxComparedIssuers = 3;
+export const maxComparedIssuers = 3;
 /** Bounds the time for which a silent issuer delays a stale grant. */
-const comparisonTimeoutMs = requestTimeoutMs / 2;
+export const comparisonTimeoutMs = requestTimeoutMs / 2;
 const tokenTimeout = 15 * second;
 const renewalPassHeader = "Streamjury-Renewal-Pass";
 const maxStreamId = 2 ** 32 - 1;
@@ -54,9 +53,12 @@ export class ClosedStreamError extends Error {
   }
 }
 
-/** A denial after which relays close the tickets too. */
+/** A denial after which relays close the tickets too. With isStale the issuer would not know of the revocation's end. */
 export class RevokedError extends AccessError {
-  constructor(message: string) {
+  constructor(
+    message: string,
+    readonly isStale: boolean,
+  ) {
     super("denied", message);
   }
 }
@@ -80,11 +82,11 @@ function supersedesGrant({ message, route }: Grant, other: Grant | undefined): b
 }
 
 /**
- * Reports whether a stream had closed before the join, unknown to the issuer. The ledger dates a closure by its last seal, so one
- * in the round that a current issuer had is taken to follow the join.
+ * Reports whether a stream may have closed before the join, unknown to the issuer. The ledger dates a closure by its last
+ * seal. An issuer notices a partition only after seconds, so a current grant alone orders nothing in that round.
  */
-function followsClosure(join: GrantMessage, { closedAtMs }: StreamRoute): boolean {
-  return closedAtMs !== 0n && closedAtMs <= join.timeMs && (join.stale || join.ledgerTimeMs < closedAtMs);
+function mayFollowClosure(join: GrantMessage, { route: { closedAtMs }, message }: Grant): boolean {
+  return closedAtMs !== 0n && closedAtMs <= join.timeMs && (join.stale || message.closureSeenAtMs <= join.timeMs);
 }
 
 /** Connect derives a code from the status of any error page, so a proxy's 403 or 404 would pass for an issuer's refusal. */
@@ -142,7 +144,7 @@ export class IssuerSession {
 
   /**
    * Tries each issuer, and returns a grant whose route is no older than the last. It is for another stream only if the last one
-   * had closed before the first grant.
+   * may have closed before the first grant.
    */
   async requestGrant(signal: AbortSignal): Promise<Grant> {
     try {
@@ -152,7 +154,7 @@ export class IssuerSession {
       });
     } catch (failure) {
       if (!(failure instanceof ClosedStreamError)) throw failure;
-      if (this.firstGrant && followsClosure(this.firstGrant, failure.grant.route)) {
+      if (this.firstGrant && mayFollowClosure(this.firstGrant, failure.grant)) {
         // No issuer that has missed the closure answers.
         const join = { previousTicket: undefined, releaseSignature: undefined, knownStreamId: failure.grant.route.streamId, knownRouteVersion: maxRouteVersion };
         const answer = await this.exchangeGrant(signal, join).catch(convertToError);
@@ -196,16 +198,18 @@ export class IssuerSession {
 
   private async requestFromAny(request: Request, failures: Map<Issuer, Error>, signal: AbortSignal): Promise<Offer> {
     const listFailures = (reason: AccessError["reason"]) => [...failures.values()].filter((failure) => hasReason(failure, reason));
+    const findRevocation = () => [...failures.values()].find((failure) => failure instanceof RevokedError);
     for (const issuer of this.pool.rankIssuers(this.issuers)) {
-      const answer = await this.callIssuer(issuer, request, signal);
+      let answer = await this.callIssuer(issuer, request, signal);
+      if (!(answer instanceof Error) && answer.grant.message.stale) answer = findRevocation() ?? answer; // Only a current issuer overrides one.
       if (!(answer instanceof Error)) return answer;
       failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
-      if (answer instanceof BusyError || answer instanceof RevokedError || isClosure(answer)) throw answer;
+      if (answer instanceof BusyError || (answer instanceof RevokedError && !answer.isStale) || isClosure(answer)) throw answer;
       if (listFailures("denied").length > maxComparedIssuers) break;
     }
     const untrusted = listFailures("untrusted");
     // An issuer that has not answered may prove its key at the next attempt.
-    throw listFailures("denied")[0] ?? (untrusted.length === failures.size ? untrusted[0] : joinErrors([...failures.values()]));
+    throw findRevocation() ?? listFailures("denied")[0] ?? (untrusted.length === failures.size ? untrusted[0] : joinErrors([...failures.values()]));
   }
 
   /** Asks some of others at once, and returns the offer with the newest route, which may be stale itself. */
@@ -228,8 +232,8 @@ export class IssuerSession {
     const sendBatch = async (requests: IssueTicketRequest[]) =>
       (await this.pool.sendRequest(group, issuer.url, () => issuer.client.issueTickets({ wireVersion, requests }, { headers }))).results;
     try {
-      const { grant, errorCode, errorMessage, isRevoked } = await this.pool.getBatcher(group, issuer.url).requestTicket(create(IssueTicketRequestSchema, request), signal, sendBatch);
-      if (isRevoked) return new RevokedError(errorMessage);
+      const { grant, errorCode, errorMessage, isRevoked, stale } = await this.pool.getBatcher(group, issuer.url).requestTicket(create(IssueTicketRequestSchema, request), signal, sendBatch);
+      if (isRevoked) return new RevokedError(errorMessage, stale);
       if (errorCode !== 0) return await this.attachFinalGrant(issuer, grant, this.classifyFailure(issuer, new ConnectError(errorMessage, errorCode)));
       if (!grant) throw new Error("the response has no grant");
       return await this.verifyGrant(issuer, grant);

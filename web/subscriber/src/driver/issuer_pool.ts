@@ -55,11 +55,11 @@ export class IssuerPool {
     return this.retryTimes.get(group) ?? distantPast;
   }
 
-  /** Returns issuers in the page's own random order, so that pages spread over them. Those that have failed recently follow, the latest failure last. */
-  rankIssuers<Issuer extends { url: string }>(issuers: Issuer[]): Issuer[] {
+  /** Returns issuers in the page's own random order, so that pages spread over them. deferredUrl follows, and then those that have failed recently, the latest failure last. */
+  rankIssuers<Issuer extends { url: string }>(issuers: Issuer[], deferredUrl?: string): Issuer[] {
     const oldest = getTime() - failureLifetime;
     const getFailureTime = ({ url }: Issuer) => Math.max(oldest, this.failures.get(url)?.failedAt ?? oldest);
-    const getRank = ({ url }: Issuer) => getOrAdd(this.ranks, url, () => this.drawRank(url));
+    const getRank = ({ url }: Issuer) => (url === deferredUrl ? Number.MAX_VALUE : getOrAdd(this.ranks, url, () => this.drawRank(url)));
     return [...issuers].sort((left, right) => getFailureTime(left) - getFailureTime(right) || getRank(left) - getRank(right));
   }
 

@@ -21,6 +21,8 @@ export class Reader {
   cursor: Sequence = 0n;
   /** The cursor before the stream's first message. */
   private firstCursor = oldestCursor;
+  /** Replaces cursor when the start's possible gap is returned, and is 0 otherwise. */
+  private startCursor = 0n;
   private otherStreamGap: Gap | undefined;
   /** Set until the backlog ends or reaches since. gap is what is lost after the last skipped batch. */
   private early: { gap?: Gap } | undefined;
@@ -30,7 +32,7 @@ export class Reader {
   constructor(private readonly settings: Pick<Settings, "patterns" | "mode">) {}
 
   /** Returns the gap of a cursor that belongs to an earlier stream of the name. */
-  start(after: Sequence, head: Sequence, streamId: number): Gap | undefined {
+  start(after: Sequence, head: Sequence, streamId: number, hasGap: boolean): Gap | undefined {
     const { mode } = this.settings;
     const requested = mode.after ?? 0n;
     // It lies in generation 0, which no run has, and differs from that of another stream of the name.
@@ -42,11 +44,18 @@ export class Reader {
       this.cursor = requested;
       return (this.otherStreamGap = { kind: "gap", after: 0n, through: maxSequence, isUncertain: true });
     } else {
-      this.cursor = this.early || getGeneration(after) === 0n ? this.firstCursor : after;
+      const cursor = this.early || getGeneration(after) === 0n ? this.firstCursor : after;
+      [this.cursor, this.startCursor] = hasGap ? [this.firstCursor, cursor] : [cursor, 0n];
     }
   }
 
-  *readDelivery(delivery: Delivery): Generator<Message | Gap | Live, void> {
+  /** Selecting an event moves the cursor past it, so none is selected once isClosed returns true. */
+  *readDelivery(delivery: Delivery, isClosed: () => boolean): Generator<Message | Gap | Live, void> {
+    const events = this.selectEvents(delivery);
+    for (let next; !isClosed() && !(next = events.next()).done; ) yield next.value;
+  }
+
+  private *selectEvents(delivery: Delivery): Generator<Message | Gap | Live, void> {
     const { early } = this;
     if (delivery === this.otherStreamGap) {
       this.cursor = this.firstCursor;
@@ -68,6 +77,7 @@ export class Reader {
     } else if (delivery.kind === "batch") {
       yield* this.readBatch(delivery);
     } else if (delivery.kind === "gap") {
+      [this.cursor, this.startCursor] = [getHigher(this.cursor, this.startCursor), 0n];
       // The range of an uncertain gap can include messages that are still to come.
       if (!delivery.isUncertain && this.cursor !== 0n) this.cursor = getHigher(this.cursor, delivery.through);
       yield delivery;
