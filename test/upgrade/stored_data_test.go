@@ -102,6 +102,10 @@ func TestStoredLedgerOfTheSecondReleaseContinues(t *testing.T) {
 
 func TestStoredLedgerOfTheThirdReleaseContinues(t *testing.T) { checkStoredLedger(t, 3, "127.83.74.6") }
 
+func TestStoredLedgerOfTheFourthReleaseContinues(t *testing.T) {
+	checkStoredLedger(t, 4, "127.83.74.8")
+}
+
 func checkStoredLedger(t *testing.T, version int, host string) {
 	t.Parallel()
 	for name, usesBackup := range map[string]bool{"data directories": false, "backup": true} {
@@ -134,6 +138,10 @@ func TestStoredDevnetOfTheSecondReleaseContinues(t *testing.T) {
 
 func TestStoredDevnetOfTheThirdReleaseContinues(t *testing.T) { checkStoredDevnet(t, 3, "127.83.74.5") }
 
+func TestStoredDevnetOfTheFourthReleaseContinues(t *testing.T) {
+	checkStoredDevnet(t, 4, "127.83.74.7")
+}
+
 func checkStoredDevnet(t *testing.T, version int, host string) {
 	t.Parallel()
 	l := openFixture(t, fmt.Sprintf("devnet-v%d.tar.gz", version), host)
@@ -165,6 +173,9 @@ func checkStoredDevnet(t *testing.T, version int, host string) {
 		require.Equal(t, "after the upgrade", message.Payload)
 	}
 	requireLaterMessage()
+	if version >= 4 { // The stored cursor precedes messages that no relay has kept.
+		require.Contains(t, l.mustRun("subscribe clock --count 1 --json --cursor-file cursors.json"), `"gap"`)
+	}
 	require.Contains(t, l.readLog(1), "Upgrading this devnet to ledger rules 5")
 	l.verifyUpgradedExport(version)
 	requireLaterMessage()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -37,12 +38,28 @@ func saveScreenshot(ctx context.Context, t testing.TB, name string) {
 	}
 }
 
+// waitForLongReason returns the path of a page that gives longStreamName as a reason for lower pay. That stream's deposit runs out.
+func (f *fixture) waitForLongReason() (path string) {
+	stream, err := f.Client.GetStream(f.NewContext(), 2)
+	require.NoError(f.t, err)
+	reason := regexp.MustCompile(`<td class="sentence">[^<]*` + longStreamName)
+	f.WaitUntil("a relay's page names the underfunded stream", func() bool {
+		return slices.ContainsFunc(stream.RelayIds, func(relayID uint32) bool {
+			path = fmt.Sprintf("/relays/%d/epochs", relayID)
+			_, body := fetchPage(f.t, http.MethodGet, f.url+path)
+			return reason.MatchString(body)
+		})
+	})
+	return path
+}
+
 func TestPagesInBrowser(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, smallScale), browsertest.Start(t)
+	paths := append([]string{f.waitForLongReason()}, pagePaths...)
 	for _, width := range []int64{390, 1360} {
 		browsertest.Run(ctx, t, chromedp.EmulateViewport(width, 900))
-		for _, path := range pagePaths {
+		for _, path := range paths {
 			require.EqualValues(t, 200, browsertest.Run(ctx, t, chromedp.NavigateResponse(f.url+path)).Status, path)
 			layout := browsertest.Run(ctx, t, chromedp.Evaluate[map[string]any](`({
 				overflows: [document.documentElement, ...document.querySelectorAll(".scroll:has(.stacked)")].some((box) => box.scrollWidth > box.clientWidth),

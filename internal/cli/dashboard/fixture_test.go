@@ -30,8 +30,9 @@ import (
 const (
 	markupStreamName  = `<img src=x onerror="document.title='injected'">`
 	markupSponsorName = `</title><script>document.title='injected'</script>`
-	longStreamName    = "marketdata/europe/equities/consolidated_order_book_level_2_with_auction_imbalances_and_indicative_prices"
-	ejectedRelayID    = 7
+	longStreamName    = "marketdata/europe/equities/consolidated_order_book_level_2_with_auction_imbalances_and_indicative_prices" +
+		"_of_all_regulated_markets_and_multilateral_trading_facilities_during_continuous_trading"
+	ejectedRelayID = 7
 	// Subscribers complain about this relay, and withhold its pay, while its samples are clean.
 	disputedRelayID = 2
 )

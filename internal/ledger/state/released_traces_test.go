@@ -106,11 +106,15 @@ func (stored trace) computeDigest(t *testing.T, disabledRule string) string {
 	return hex.EncodeToString(hasher.Sum(nil))
 }
 
-// The third release recorded these traces; journal/pinned-rules.md says how. Never rewrite them.
-const rules3TracesPath = "testdata/traces-v3.json.gz"
+// The third and the fourth release recorded these traces; journal/pinned-rules.md says how. Never rewrite them.
+const rules3TracesPath, rules4TracesPath = "testdata/traces-v3.json.gz", "testdata/traces-v4.json.gz"
 
-func TestRules3TracesKeepTheirDigests(t *testing.T) {
-	traces := readTraces(t, rules3TracesPath)
+func TestRules3TracesKeepTheirDigests(t *testing.T) { checkTraceDigests(t, rules3TracesPath) }
+
+func TestRules4TracesKeepTheirDigests(t *testing.T) { checkTraceDigests(t, rules4TracesPath) }
+
+func checkTraceDigests(t *testing.T, path string) {
+	traces := readTraces(t, path)
 	require.NotEmpty(t, traces)
 	for index, stored := range traces {
 		t.Run(fmt.Sprint("trace ", index), func(t *testing.T) {
