@@ -167,4 +167,4 @@ is the design on paper that preceded the code.
 
 One file for each bug: who found it, how it showed, its cause, the attempts, the cost and the test. The open and the unreproduced ones are in
 [bugs](bugs), and the rest in [bugs/fixed](bugs/fixed). An open bug's line `Known issue (GROUP): TEXT` is its entry in the
-[known issues](../docs/known-issues.md), which `go test ./test/docs -update` rewrites.
+[known issues](../README.md#known-issues), which `go test ./test/docs -update` rewrites.

@@ -97,7 +97,7 @@ relays that is 3 ms every 10 s, so the code is unchanged.
 
 ## Faults left
 
-These remained in the first release. The [README](../docs/known-issues.md) has the present ones.
+These remained in the first release. The [README](../README.md#known-issues) has the present ones.
 
 - **The start of a subscription rests on its first relay's word.** The relay can state a head a few messages ahead and
   withhold those, silently, for up to 45 s of traffic. A check at a second relay would double the handshakes of every

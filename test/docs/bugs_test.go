@@ -15,19 +15,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const knownIssuesPreamble = `# Known issues
+// knownIssuesHeading starts the last section of the README.
+const knownIssuesHeading = "## Known issues\n"
 
-Each link gives the cause, what was tried, and a test that runs as an expected failure. For those marked †, an
+const knownIssuesPreamble = knownIssuesHeading + `
+Each link gives the cause, what was tried, and the test that runs as an expected failure, or why none exists. For those marked †, an
 independent check upheld an argument that no fix can keep every other promise.
 `
 
 var (
-	updateKnownIssues = flag.Bool("update", false, "rewrite docs/known-issues.md")
+	updateKnownIssues = flag.Bool("update", false, "rewrite the known issues of README.md")
 
 	statusPattern     = regexp.MustCompile(`(?m)^Status: (fixed|open|not reproduced)$`)
 	knownIssuePattern = regexp.MustCompile(`(?m)^Known issue \((.+?)\): (.+)$`)
 	// issueGroups lists the worst first.
-	issueGroups = []string{"Lost messages", "Honest relays", "Droppers", "Ledger and access", "Stalls and wrong reports"}
+	issueGroups = []string{"Lost messages", "Honest relays", "Droppers", "Ledger and access", "Congestion", "Stalls and wrong reports"}
 )
 
 // readKnownIssue returns the group and text of an open bug, and empty strings for any other.
@@ -52,7 +54,7 @@ func readKnownIssue(files fs.FS, page string) (group, text string, err error) {
 	return string(issue[1]), string(issue[2]), nil
 }
 
-// renderKnownIssues returns docs/known-issues.md for the files of journal/bugs.
+// renderKnownIssues returns the README's last section for the files of journal/bugs.
 func renderKnownIssues(files fs.FS) (string, error) {
 	linesByGroup := map[string][]string{}
 	err := fs.WalkDir(files, "journal/bugs", func(page string, entry fs.DirEntry, err error) error {
@@ -60,13 +62,13 @@ func renderKnownIssues(files fs.FS) (string, error) {
 			return err
 		}
 		group, text, err := readKnownIssue(files, page)
-		linesByGroup[group] = append(linesByGroup[group], fmt.Sprintf("- %s [Details](../%s)\n", text, page))
+		linesByGroup[group] = append(linesByGroup[group], fmt.Sprintf("- %s [Details](%s)\n", text, page))
 		return err
 	})
 	rendered := knownIssuesPreamble
 	for _, group := range issueGroups {
 		if lines := linesByGroup[group]; lines != nil {
-			rendered += "\n## " + group + "\n\n" + strings.Join(lines, "")
+			rendered += "\n### " + group + "\n\n" + strings.Join(lines, "")
 		}
 	}
 	return rendered, err
@@ -75,18 +77,20 @@ func renderKnownIssues(files fs.FS) (string, error) {
 func TestKnownIssuesListEveryOpenBug(t *testing.T) {
 	expected, err := renderKnownIssues(repository)
 	require.NoError(t, err)
-	if *updateKnownIssues {
-		require.NoError(t, os.WriteFile("../../docs/known-issues.md", []byte(expected), 0o644))
-	}
-	actual, err := fs.ReadFile(repository, "docs/known-issues.md")
+	readme, err := fs.ReadFile(repository, "README.md")
 	require.NoError(t, err)
-	require.Equal(t, expected, string(actual), "run: go test ./test/docs -update")
+	introduction, _, _ := strings.Cut(string(readme), knownIssuesHeading)
+	if *updateKnownIssues {
+		readme = []byte(introduction + expected)
+		require.NoError(t, os.WriteFile("../../README.md", readme, 0o644))
+	}
+	require.Equal(t, introduction+expected, string(readme), "run: go test ./test/docs -update")
 }
 
 func TestInconsistentBugFilesAreFound(t *testing.T) {
 	const issue = "Known issue (Droppers): It stays.\n"
 	for _, test := range []struct{ page, content, expected string }{
-		{"a.md", "Status: open\n" + issue, "## Droppers\n\n- It stays. [Details](../journal/bugs/a.md)"},
+		{"a.md", "Status: open\n" + issue, "### Droppers\n\n- It stays. [Details](journal/bugs/a.md)"},
 		{"a.md", "Status: open\n", "exactly the open bugs"},
 		{"fixed/a.md", "Status: fixed\n" + issue, "exactly the open bugs"},
 		{"a.md", "Status: fixed\n", "exactly the fixed bugs"},

@@ -166,6 +166,7 @@ func checkStoredDevnet(t *testing.T, version int, host string) {
 		Payload  string
 	}
 	l.decodeFile("message.json", &message)
+	storedSequence := message.Sequence
 	requireLaterMessage := func() {
 		previousSequence := message.Sequence
 		require.NoError(t, json.Unmarshal([]byte(l.mustRun("subscribe clock --count 1 --json")), &message))
@@ -174,7 +175,8 @@ func checkStoredDevnet(t *testing.T, version int, host string) {
 	}
 	requireLaterMessage()
 	if version >= 4 { // The stored cursor precedes messages that no relay has kept.
-		require.Contains(t, l.mustRun("subscribe clock --count 1 --json --cursor-file cursors.json"), `"gap"`)
+		_, err := l.runCommand("subscribe clock --count 1 --json --cursor-file cursors.json")
+		require.ErrorContains(t, err, fmt.Sprint("after sequence ", storedSequence))
 	}
 	require.Contains(t, l.readLog(1), "Upgrading this devnet to ledger rules 5")
 	l.verifyUpgradedExport(version)

@@ -43,14 +43,18 @@ func (f *fixture) waitForLongReason() (path string) {
 	stream, err := f.Client.GetStream(f.NewContext(), 2)
 	require.NoError(f.t, err)
 	reason := regexp.MustCompile(`<td class="sentence">[^<]*` + longStreamName)
-	f.WaitUntil("a relay's page names the underfunded stream", func() bool {
-		return slices.ContainsFunc(stream.RelayIds, func(relayID uint32) bool {
+	// One round of requests in each epoch stays within the dashboard's rate limit.
+	for range 10 {
+		for _, relayID := range stream.RelayIds {
 			path = fmt.Sprintf("/relays/%d/epochs", relayID)
-			_, body := fetchPage(f.t, http.MethodGet, f.url+path)
-			return reason.MatchString(body)
-		})
-	})
-	return path
+			if _, body := fetchPage(f.t, http.MethodGet, f.url+path); reason.MatchString(body) {
+				return path
+			}
+		}
+		f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 1))
+	}
+	require.FailNow(f.t, "no relay's page names the underfunded stream")
+	return ""
 }
 
 func TestPagesInBrowser(t *testing.T) {
