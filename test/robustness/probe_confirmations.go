@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,7 +48,7 @@ func deriveKey(seed string) client.PrivateKey {
 func (s *recordedStream) getKeySeed() string { return fmt.Sprint(s.name, "-key-", s.keyCount) }
 
 func (s *recordedStream) getRecordPath(run int) string {
-	return filepath.Join(s.Directory, fmt.Sprintf("%s-run-%d.record", s.name, run))
+	return filepath.Join(s.Directory, fmt.Sprintf("%s-run-%d.record", url.PathEscape(s.name), run))
 }
 
 func (s *recordedStream) createStream() error {

@@ -76,6 +76,13 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 		counts["deliveries"] += len(reader.Deliveries)
 		counts["gap reports"] += len(reader.Gaps)
 	}
+	for _, watchlist := range h.Watchlists {
+		for _, reader := range watchlist.Readers {
+			counts["streams of watchlists"]++
+			counts["deliveries"] += len(reader.Deliveries)
+			counts["gap reports"] += len(reader.Gaps)
+		}
+	}
 	for _, cut := range h.Cuts {
 		if cut.Stream == "" {
 			counts["half-open links of subscribers"]++

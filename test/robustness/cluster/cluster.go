@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
@@ -37,6 +38,8 @@ type Cluster struct {
 	// connections holds the open connections of all proxies.
 	connections map[*connection]struct{}
 	links       map[Link]*netfault.Link
+
+	identifiedClient atomic.Pointer[Process]
 }
 
 // New reserves a random loopback address. directory must not exist.

@@ -127,6 +127,9 @@ func (c *Cluster) StartProxy(target *Process, listenAddress string, identifiesCl
 	return listener.Addr().String(), nil
 }
 
+// IdentifyClient makes every proxy tell the later connections of process apart, so that links with it can be blocked.
+func (c *Cluster) IdentifyClient(process *Process) { c.identifiedClient.Store(process) }
+
 func (c *Cluster) serveConnection(inbound net.Conn, target Endpoint, identifiesClients bool) {
 	defer inbound.Close()
 	var source *Process
@@ -139,6 +142,8 @@ func (c *Cluster) serveConnection(inbound net.Conn, target Endpoint, identifiesC
 			target = endpoint
 		}
 		c.mutex.Unlock()
+	} else if identified := c.identifiedClient.Load(); identified != nil && identified.listSocketInodes()[findClientInode(inbound)] {
+		source = identified
 	}
 	socket, err := net.Dial("tcp", target.Address)
 	if err != nil {

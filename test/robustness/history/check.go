@@ -22,6 +22,7 @@ var checks = []struct {
 	{"delivery", false, checkDelivery},
 	{"gaps", false, checkGaps},
 	{"confirmations", false, checkConfirmations},
+	{"watchlists", false, checkWatchlists},
 	{"budgets", false, checkBudgets},
 	{"access", false, checkAccess},
 	{"lineage", false, checkRestores},

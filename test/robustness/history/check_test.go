@@ -233,6 +233,9 @@ var violatingChanges = []historyChange{
 		confirmed := newConfirmedHistory()
 		h.RecordedRuns, h.Readers, confirmed.Readers[0].Gaps = confirmed.RecordedRuns, confirmed.Readers, nil
 	}},
+	{"watchlists", "omitted stream", func(h *History) {
+		h.Watchlists, h.WatchedStreams = []*Watchlist{{}}, []WatchedStream{{"omitted", Interval{0, MaxListingTime}}}
+	}},
 	{"budgets", "created balance", func(h *History) { h.BudgetReads = []*BudgetRead{{Balance: 1}} }},
 	{"unpaid_time", "more than the downtime", func(h *History) { h.RelayOutages[0].Start += time.Second }},
 }

@@ -37,22 +37,26 @@ type Reader struct {
 // in order, unless a gap has covered it before the reader passed its position.
 func checkConfirmations(h *History, report reportFunc) {
 	for index, reader := range h.Readers {
-		for _, text := range reader.Errors {
-			report("%s reader %d of %s: %s", reader.Kind, index, reader.Stream, text)
+		checkReader(h, index, reader, report)
+	}
+}
+
+func checkReader(h *History, index int, reader *Reader, report reportFunc) {
+	for _, text := range reader.Errors {
+		report("%s reader %d of %s: %s", reader.Kind, index, reader.Stream, text)
+	}
+	var previous Delivery
+	for _, delivery := range reader.Deliveries {
+		if delivery.Run < 0 || delivery.Sequence <= previous.Sequence {
+			report("%s reader %d of %s received %+v after %+v", reader.Kind, index, reader.Stream, delivery, previous)
+			return
 		}
-		var previous Delivery
-		for _, delivery := range reader.Deliveries {
-			if delivery.Run < 0 || delivery.Sequence <= previous.Sequence {
-				report("%s reader %d of %s received %+v after %+v", reader.Kind, index, reader.Stream, delivery, previous)
-				return
-			}
-			previous = delivery
-		}
-		for _, run := range h.RecordedRuns {
-			if lines, _ := reader.FindLostLines(run); len(lines) > 0 {
-				report("%s reader %d of %s silently lacks %d confirmed lines of run %d, from line %d: %+v",
-					reader.Kind, index, reader.Stream, len(lines), run.Run, lines[0], run.Messages[lines[0]])
-			}
+		previous = delivery
+	}
+	for _, run := range h.RecordedRuns {
+		if lines, _ := reader.FindLostLines(run); len(lines) > 0 {
+			report("%s reader %d of %s silently lacks %d confirmed lines of run %d, from line %d: %+v",
+				reader.Kind, index, reader.Stream, len(lines), run.Run, lines[0], run.Messages[lines[0]])
 		}
 	}
 }

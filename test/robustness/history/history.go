@@ -315,6 +315,8 @@ type History struct {
 	Subscriptions   []*Subscription
 	RecordedRuns    []*RecordedRun
 	Readers         []*Reader
+	WatchedStreams  []WatchedStream
+	Watchlists      []*Watchlist
 	BudgetReads     []*BudgetRead
 
 	// Failures are the violations that the run itself saw: a crash, no recovery, or an export that does not verify.
