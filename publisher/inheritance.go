@@ -1,107 +1,54 @@
 package publisher
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"maps"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 	"github.com/streamjury/streamjury/internal/stream/relayclient"
 )
 
-const (
-	maxFetchingStreams = 32
-	// inheritanceTimeout is how long a stream's first message waits for silent relays, when the others lack its predecessor's last values.
-	inheritanceTimeout = 2 * publishercore.ProgressTimeout
-	// nextRelayDelay is how long one relay may take before the next is asked too.
-	nextRelayDelay = 250 * time.Millisecond
-	// maxInheritedBytes exceeds the suffix that the largest retained values need.
-	maxInheritedBytes = 16 * MaxRetainedSize
-)
-
-// inheritValues gives up only once a relay has answered, without which no message would flow either.
-func (s *stream) inheritValues() {
-	for s.publisher.lifetime.Err() == nil && !s.askRelaysForValues() {
-	}
-	s.applyEvent(func(time.Time) { s.core.EndInheritance() })
-}
-
-// askRelaysForValues asks the relays in turn until the core has the predecessor's last values, or each has given what it has.
-func (s *stream) askRelaysForValues() (hasAnswer bool) {
-	p := s.publisher
-	if p.fetchSlots.Acquire(p.lifetime, 1) != nil {
-		return false
-	}
-	// A stream with a slow relay must not hold back the others.
-	release := sync.OnceFunc(func() { p.fetchSlots.Release(1) })
-	defer time.AfterFunc(nextRelayDelay, release).Stop()
-	defer release()
-	ctx, cancel := context.WithTimeout(p.lifetime, inheritanceTimeout)
-	defer cancel()
-	var links []*link
-	var until Sequence
-	s.applyEvent(func(time.Time) {
-		links = slices.Collect(maps.Values(s.links))
-		_, until = s.core.GetInheritedRange()
-	})
-	var fetches sync.WaitGroup
-	var isAnswered atomic.Bool
-	for _, source := range links {
-		turn, endTurn := context.WithTimeout(ctx, nextRelayDelay)
-		fetches.Go(func() {
-			for attempt := 0; ctx.Err() == nil; attempt++ {
-				isComplete, err := s.fetchValues(ctx, source.endpoint)
-				if isComplete {
-					cancel()
-				}
-				if endTurn(); err == nil || isComplete {
-					isAnswered.Store(true)
-					return
-				}
-				_ = retry.Sleep(ctx, retry.GetDelay(attempt, nextRelayDelay, maxRetryDelay))
-			}
-		})
-		<-turn.Done()
-	}
-	if fetches.Wait(); len(links) == 0 && until != 0 {
-		<-ctx.Done()
-	}
-	return isAnswered.Load() || until == 0
-}
-
-// fetchValues returns no error once the relay has sent what it has.
-func (s *stream) fetchValues(ctx context.Context, relay *apiv1.RelayEndpoint) (isComplete bool, err error) {
-	var after, until Sequence
-	if s.applyEvent(func(time.Time) { after, until = s.core.GetInheritedRange() }); until == 0 {
-		return true, nil
-	}
-	var frames []wire.Frame
-	byteCount := 0
-	request := wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(s.id), AfterSequence: uint64(after), UntilSequence: uint64(until)})
-	err = relayclient.ExchangeFrames(ctx, s.publisher.config.Dial, s.publisher.certificate, relay, request, func(answer wire.Frame) error {
-		if byteCount += len(answer); answer.Type() != wire.TypeRepairData || byteCount > maxInheritedBytes {
-			return errFetchEnded
-		}
-		_, frame, err := relayclient.DecodeRepairData(answer)
-		frames = append(frames, bytes.Clone(frame))
-		return err
-	})
-	s.applyEvent(func(time.Time) {
-		s.core.HandleInheritedBatches(frames)
-		_, until = s.core.GetInheritedRange()
-	})
-	if errors.Is(err, errFetchEnded) {
-		err = nil
-	}
-	return until == 0, err
-}
+const maxFetchingStreams = 32
 
 var errFetchEnded = errors.New("the relay has sent what it retains of the range")
+
+// fetchValues executes one Actions.NeedsLastValues.
+func (s *stream) fetchValues() {
+	p := s.publisher
+	if p.fetchSlots.Acquire(p.lifetime, 1) != nil {
+		return
+	}
+	defer p.fetchSlots.Release(1)
+	var fetch publishercore.Fetch
+	var isNeeded bool
+	var source *link
+	s.applyEvent(func(now time.Time) {
+		fetch, isNeeded = s.core.StartFetch(now)
+		source = s.links[fetch.Relay]
+	})
+	if !isNeeded {
+		return
+	}
+	ctx, cancel := context.WithTimeout(p.lifetime, fetch.Timeout)
+	defer cancel()
+	var end *apiv1.RepairEnd
+	request := wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(s.id), AfterSequence: uint64(fetch.After), UntilSequence: uint64(fetch.Until)})
+	err := relayclient.ExchangeFrames(ctx, p.config.Dial, p.certificate, source.endpoint, request, func(answer wire.Frame) error {
+		if answer.Type() == wire.TypeRepairEnd {
+			end = new(apiv1.RepairEnd)
+			return errors.Join(errFetchEnded, answer.DecodeControl(end))
+		}
+		_, frame, err := relayclient.DecodeRepairData(answer)
+		if err == nil {
+			s.applyEvent(func(now time.Time) { err = s.core.HandleFetchedBatch(now, frame) })
+		}
+		return err
+	})
+	if end == nil {
+		p.config.Logger.Debug("a fetch of last values is incomplete", "stream", s.name, "relay", fetch.Relay, "error", err)
+	}
+	s.applyEvent(func(now time.Time) { s.core.EndFetch(now, end) })
+}

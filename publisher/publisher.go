@@ -146,15 +146,17 @@ type Publisher struct {
 
 	// wildcards are those of Config.StreamNames.
 	wildcards []string
-	// foundIDs maps a name to its StreamID, because the search in FindStream takes linear time.
-	foundIDs sync.Map
 
-	// mutex guards the next ten fields. It is acquired before any stream's mutex, which is before any link's.
+	// mutex guards the next twelve fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
-	links   map[linkKey]*link
+	// streamsByName has the elements of streams.
+	streamsByName map[string][]*stream
+	links         map[linkKey]*link
 	// scopes holds the stream that each ID first named, and keeps it after the stream is removed.
 	scopes map[StreamID]protocol.StreamScope
+	// sponsorID is that of the first route, or 0.
+	sponsorID uint32
 	// requestTimes holds when each stream was first asked for. A stream that returns must not yield to its own earlier run.
 	requestTimes map[StreamID]time.Time
 	// successors maps the ID that cached routes gave a name to the stream that had the name by then.
@@ -197,7 +199,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	p := &Publisher{
 		config: config, certificate: certificate, state: state, budget: publishercore.NewBudget(config.BufferSize),
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
-		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
+		streams:     map[StreamID]*stream{}, streamsByName: map[string][]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
 		successors: map[StreamID]StreamID{}, requestTimes: map[StreamID]time.Time{}, openedAt: time.Now(),
 		fetchSlots:      semaphore.NewWeighted(maxFetchingStreams),
 		drainingStreams: map[*stream]struct{}{}, registrar: registrar{wake: make(chan struct{}, 1)},
@@ -238,24 +240,47 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 // FindStream returns the ID of the published stream called name. If a stream of Config.StreamNames has been closed, it
 // takes over the one that has the name now.
 func (p *Publisher) FindStream(name string) (StreamID, error) {
-	if id, wasFound := p.foundIDs.Load(name); wasFound {
-		if found := p.findPublishedStream(id.(StreamID)); found != nil {
-			return found.id, nil
-		}
-	}
-	listNamed := func() []*stream {
-		return slices.DeleteFunc(p.listStreams(), func(stream *stream) bool { return stream.name != name })
-	}
-	streams := listNamed()
+	streams := p.listNamedStreams(name)
 	if len(streams) == 0 {
 		p.applyRoutes(p.selectStreams(name))
-		streams = listNamed()
+		streams = p.listNamedStreams(name)
 	}
-	if len(streams) != 1 {
+	switch len(streams) {
+	case 0:
+		return 0, fmt.Errorf("%w: stream %q is not open, or its publisher key is not %s", ErrUnknownStream, name, p.config.Key.Public())
+	case 1:
+		return streams[0].id, nil
+	default:
 		return 0, fmt.Errorf("%w: key %s publishes %d open streams called %q, expected 1", ErrUnknownStream, p.config.Key.Public(), len(streams), name)
 	}
-	p.foundIDs.Store(name, streams[0].id)
-	return streams[0].id, nil
+}
+
+// listNamedStreams returns a slice that nothing modifies.
+func (p *Publisher) listNamedStreams(name string) []*stream {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.streamsByName[name]
+}
+
+// ListStreams returns the name of each open stream that the publisher has selected, also if another has taken it over since.
+func (p *Publisher) ListStreams() map[StreamID]string {
+	names := map[StreamID]string{}
+	for _, listed := range p.listStreams() {
+		names[listed.id] = listed.name
+	}
+	return names
+}
+
+// IsSuperseded reports whether the publisher has open streams, and other publishers have taken over all of them.
+func (p *Publisher) IsSuperseded() (isSuperseded bool) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for _, checked := range p.streams {
+		if checked.applyEvent(func(time.Time) { isSuperseded = checked.core.IsSuperseded() }); !isSuperseded {
+			break
+		}
+	}
+	return isSuperseded
 }
 
 // Publish is PublishWithSubject for a message without a subject.
@@ -331,8 +356,8 @@ func (p *Publisher) Flush(ctx context.Context) error {
 }
 
 // Close records where each stream's run ends, so that the next publisher continues without a gap. It waits up to 5 s for
-// confirmation, and fails as Flush does. Call Flush first to wait longer. It then waits up to 10 s while neither the ledger
-// nor a relay has the end, and up to 5 s to report the service during a recent ledger outage. Meanwhile it takes up to 2 s
+// confirmation, and fails as Flush does. Call Flush first to wait longer. It also fails once 10 s pass in which neither the ledger
+// nor a relay has taken any of the remaining ends. It waits up to 5 s to report the service during a recent ledger outage. Meanwhile it takes up to 2 s
 // to report the message rates.
 func (p *Publisher) Close() error { return p.close() }
 
@@ -351,10 +376,8 @@ func (p *Publisher) endStreams() error {
 	err := p.Flush(ctx)
 	ctx, cancel = context.WithTimeout(ctx, runEndTimeout)
 	defer cancel()
-	firstContext, cancel := context.WithTimeout(p.lifetime, firstRunEndTimeout)
-	defer cancel()
+	err = cmp.Or(err, p.waitForStoredEnds(p.listUnendedStreams()))
 	for _, stream := range p.listUnendedStreams() {
-		_ = stream.waitUntil(firstContext, func(time.Time) bool { return stream.core.IsEndStored() })
 		// A relay that misses the end gets the last messages from its peers.
 		_ = stream.waitUntil(ctx, func(time.Time) bool { return stream.core.HasEnded() })
 		stream.stopPublishing(ErrClosed)
@@ -370,6 +393,21 @@ func (p *Publisher) endStreams() error {
 	p.config.Ledger.Close()
 	p.state.close()
 	return err
+}
+
+// waitForStoredEnds continues while ends are being stored, because all streams share the links.
+func (p *Publisher) waitForStoredEnds(streams []*stream) error {
+	for len(streams) > 0 {
+		ctx, cancel := context.WithTimeout(p.lifetime, firstRunEndTimeout)
+		previousCount := len(streams)
+		streams = slices.DeleteFunc(streams, func(ending *stream) bool {
+			return ending.waitUntil(ctx, func(time.Time) bool { return ending.core.IsEndStored() }) == nil
+		})
+		if cancel(); len(streams) == previousCount {
+			return fmt.Errorf("neither the ledger nor a relay has the end of %d streams, such as %q, so their subscribers will get a possible gap", len(streams), streams[0].name)
+		}
+	}
+	return nil
 }
 
 func (p *Publisher) listStreams() []*stream {

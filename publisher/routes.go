@@ -135,7 +135,11 @@ func (p *Publisher) updateStreamsLocked(changed []*apiv1.StreamRoute, removed []
 	for _, route := range changed {
 		id := StreamID(route.GetStreamId())
 		scope := protocol.NewStreamScope(p.config.Ledger.NetworkID(), protocol.SponsorID(route.GetSponsorId()), id, route.GetName())
-		if first, isKnown := p.scopes[id]; isKnown && first != scope {
+		if p.sponsorID = cmp.Or(p.sponsorID, route.GetSponsorId()); route.GetSponsorId() != p.sponsorID {
+			// The ledger forgets old publisher keys, so any sponsor can register this one for a stream of the same name.
+			p.config.Logger.Error("another sponsor has registered this publisher's key; its stream is not published", "sponsor_id", route.GetSponsorId(), "stream", route.GetName())
+			p.removeStreamLocked(id)
+		} else if first, isKnown := p.scopes[id]; isKnown && first != scope {
 			// The caller may still publish the first stream's messages under this ID.
 			p.config.Logger.Error("a restored ledger reuses a stream ID; restart the publisher to publish the new stream", "stream_id", id, "stream", route.GetName())
 			p.removeStreamLocked(id)
@@ -143,6 +147,7 @@ func (p *Publisher) updateStreamsLocked(changed []*apiv1.StreamRoute, removed []
 			p.scopes[id], p.requestTimes[id] = scope, cmp.Or(p.requestTimes[id], requestedAt)
 			if changedIDs = append(changedIDs, id); p.streams[id] == nil {
 				p.streams[id] = p.newStreamLocked(id, route, p.requestTimes[id])
+				p.streamsByName[route.GetName()] = append(slices.Clip(p.streamsByName[route.GetName()]), p.streams[id])
 			}
 		}
 	}
@@ -235,6 +240,11 @@ func (p *Publisher) removeStreamLocked(id StreamID) {
 		return
 	}
 	delete(p.streams, id)
+	if others := slices.DeleteFunc(slices.Clone(p.streamsByName[removed.name]), func(named *stream) bool { return named == removed }); len(others) > 0 {
+		p.streamsByName[removed.name] = others
+	} else {
+		delete(p.streamsByName, removed.name)
+	}
 	p.removedStreams = append(p.removedStreams, removed)
 	cause := p.newUnknownStreamError(id)
 	head := removed.endRun(cause)

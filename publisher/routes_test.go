@@ -77,3 +77,14 @@ func TestStreamThatReturnsToItsKeyKeepsItsStartTime(t *testing.T) {
 		require.NoError(t, n.publishConfirmed(opened, "b"))
 	}
 }
+
+func TestStreamOfAnotherSponsorWithTheSameKeyIsNotPublished(t *testing.T) {
+	n := startNetwork(t)
+	n.config.StreamNames = []string{streamName, "*"}
+	opened := n.openPublisher()
+	foreign := n.route.CloneVT()
+	foreign.StreamId, foreign.SponsorId = foreign.StreamId+1, foreign.SponsorId+1
+	opened.RemoveStream(n.stream)
+	opened.ApplyRoute(foreign)
+	require.NotContains(t, opened.ListStreams(), publisher.StreamID(foreign.StreamId))
+}

@@ -109,7 +109,7 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 		s.publisher.registrar.addStreams(s)
 	}
 	if actions.NeedsLastValues {
-		go s.inheritValues() // It ends with the publisher's lifetime, and then changes only the core.
+		go s.fetchValues() // It ends with the publisher's lifetime, and then changes only the core.
 	}
 	for _, warning := range actions.Warnings {
 		s.publisher.config.Logger.Warn("publishing is impaired", "stream", s.name, "error", warning)

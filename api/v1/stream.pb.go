@@ -1157,7 +1157,9 @@ type StreamAck struct {
 	SubscriberCursor uint64 `protobuf:"varint,60,opt,name=subscriber_cursor,json=subscriberCursor,proto3" json:"subscriber_cursor,omitempty"`
 	// How long work has recently waited for the relay's processors. The publisher lengthens its batches with the delay that
 	// three quarters of the relays state.
-	QueueDelayMs  uint32 `protobuf:"varint,62,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
+	QueueDelayMs uint32 `protobuf:"varint,62,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
+	// With head_proof: the relay has had a frame of a run before that of the proof, so it was not empty when that run began.
+	HasEarlierRun bool `protobuf:"varint,63,opt,name=has_earlier_run,json=hasEarlierRun,proto3" json:"has_earlier_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1255,13 @@ func (x *StreamAck) GetQueueDelayMs() uint32 {
 		return x.QueueDelayMs
 	}
 	return 0
+}
+
+func (x *StreamAck) GetHasEarlierRun() bool {
+	if x != nil {
+		return x.HasEarlierRun
+	}
+	return false
 }
 
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
@@ -1464,7 +1473,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIdsJ\x04\b\x02\x10\x03\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xbf\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xe7\x02\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1475,7 +1484,8 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\"\n" +
 	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12+\n" +
 	"\x11subscriber_cursor\x18< \x01(\x04R\x10subscriberCursor\x12$\n" +
-	"\x0equeue_delay_ms\x18> \x01(\rR\fqueueDelayMsJ\x04\b\b\x10\r\"\x9d\x01\n" +
+	"\x0equeue_delay_ms\x18> \x01(\rR\fqueueDelayMs\x12&\n" +
+	"\x0fhas_earlier_run\x18? \x01(\bR\rhasEarlierRunJ\x04\b\b\x10\r\"\x9d\x01\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +

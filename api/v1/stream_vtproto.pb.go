@@ -378,6 +378,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.Backpressure = m.Backpressure
 	r.SubscriberCursor = m.SubscriberCursor
 	r.QueueDelayMs = m.QueueDelayMs
+	r.HasEarlierRun = m.HasEarlierRun
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -884,6 +885,9 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 		return false
 	}
 	if this.QueueDelayMs != that.QueueDelayMs {
+		return false
+	}
+	if this.HasEarlierRun != that.HasEarlierRun {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1807,6 +1811,18 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasEarlierRun {
+		i--
+		if m.HasEarlierRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.QueueDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
 		i--
@@ -2320,6 +2336,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.QueueDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
+	}
+	if m.HasEarlierRun {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4461,6 +4480,26 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEarlierRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEarlierRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

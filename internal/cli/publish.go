@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/cli/streamlist"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -32,12 +34,9 @@ type publishCommand struct {
 	MonitorAddress string   `placeholder:"HOST:PORT" help:"Address of /healthz, /readyz and /metrics. By default there is none."`
 	Streams        []string `arg:"" name:"stream" sep:"none" help:"Name of a stream, or a wildcard such as scores/*. With several streams, each line begins with its stream's name and a tab or space."`
 
-	progress publishProgress
-	// awaitedNames are the streams of a wildcard whose route the command has waited for.
-	awaitedNames map[string]bool
-	// isPublished asks the publisher, and hasStream the ledger.
+	progress    publishProgress
+	routes      routeWaiter
 	isPublished func(name string) bool
-	hasStream   func(ctx context.Context, name string) bool
 }
 
 // Validate is called by kong.
@@ -71,7 +70,7 @@ func (c *publishCommand) Run(s *session) error {
 	}
 	c.isPublished = func(name string) bool { _, err := sender.FindStream(name); return err == nil }
 	if health != nil {
-		health.trackProgress(&c.progress, strings.Join(c.Streams, ","), sender.Flush)
+		health.trackProgress(&c.progress, strings.Join(c.Streams, ","), sender)
 	}
 	input := newLineReader(s.ctx, s.streams.Input, c.getMaxLineSize(s.JSON))
 	if err := cmp.Or(c.publishInput(s, sender, input), sender.Close()); err != nil {
@@ -90,7 +89,10 @@ func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, i
 	defer cancel(nil)
 	startTimeout := func() *time.Timer { return time.AfterFunc(s.Timeout, func() { cancel(context.DeadlineExceeded) }) }
 	defer context.AfterFunc(s.ctx, func() { startTimeout() })()
-	parseLine, report := c.parseTextLine, func(result lineResult) error { return result.err }
+	var failures lineFailures
+	logger := s.newLogger()
+	defer func() { err = cmp.Or(err, failures.getError()) }()
+	parseLine, report := c.parseTextLine, func(result lineResult) error { return c.reportTextLine(&failures, logger, sender, result) }
 	if s.JSON {
 		results := startResultPrinter(ctx, s, sender)
 		defer func() { err = cmp.Or(err, results.finish()) }()
@@ -124,6 +126,18 @@ func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, i
 	}
 }
 
+// reportTextLine continues after the error of one stream while the command has, or may get, another.
+func (c *publishCommand) reportTextLine(failures *lineFailures, logger *slog.Logger, sender *publisher.Publisher, result lineResult) error {
+	isStreamError := errors.Is(result.err, publisher.ErrUnknownStream) || errors.Is(result.err, publisher.ErrSuperseded)
+	if !isStreamError || !isWatchlist(c.Streams) || sender.IsSuperseded() ||
+		!slices.ContainsFunc(c.Streams, func(name string) bool { return protocol.IsWildcard(name) || c.isPublished(name) }) {
+		return result.err
+	}
+	failures.addError(result.lineNumber, result.err)
+	logger.Error("a line is not published", "line", result.lineNumber, "stream", result.streamName, "error", result.err)
+	return nil
+}
+
 func (c *publishCommand) publishMessage(ctx context.Context, sender *publisher.Publisher, message *inputMessage) (id publisher.StreamID, sequence publisher.Sequence, err error) {
 	if id, err = c.findStream(ctx, sender, message.streamName); err != nil {
 		return 0, 0, err
@@ -135,7 +149,7 @@ func (c *publishCommand) publishMessage(ctx context.Context, sender *publisher.P
 	}
 	switch sequence, err = publish(ctx, id, message.subject, message.payload); {
 	case err == nil:
-		c.progress.recordQueued()
+		c.progress.recordQueued(id, sequence)
 		return id, sequence, nil
 	case errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject):
 		err = usageError{err}
@@ -160,10 +174,9 @@ func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error)
 			return nil, err
 		}
 	}
-	c.awaitedNames, c.hasStream = map[string]bool{}, func(ctx context.Context, name string) bool {
-		exists, _ := hasSponsorStream(ctx, ledger, key.Public(), name) // Without the ledger no route arrives either.
-		return exists
-	}
+	c.routes = routeWaiter{publisherKey: key.Public(), awaitedIDs: map[uint32]bool{}, findStream: func(ctx context.Context, name string) (*apiv1.Stream, error) {
+		return findSponsorStream(ctx, ledger, key.Public(), name)
+	}}
 	config := publisher.Config{
 		Ledger: ledger, Key: key, StreamNames: c.Streams, LatencyBudget: c.LatencyBudget, Logger: s.newLogger(),
 		StateDirectory: c.getStateDirectory(ledger, key.Public(), strings.Join(slices.Sorted(slices.Values(c.Streams)), "\n")),

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/platform/monitor"
 	"github.com/streamjury/streamjury/internal/platform/retry"
+	"github.com/streamjury/streamjury/publisher"
 )
 
 const (
@@ -21,12 +24,28 @@ const (
 	maxReadyConfirmationDelay = 10 * time.Second
 )
 
+// confirmer is the part of a Publisher that publishProgress uses.
+type confirmer interface {
+	Flush(ctx context.Context) error
+	WaitForConfirmation(ctx context.Context, id publisher.StreamID, sequence publisher.Sequence) error
+	ListStreams() map[publisher.StreamID]string
+}
+
 // publishProgress counts the messages of `publish`. One goroutine calls its record methods.
 type publishProgress struct {
-	// readCount includes a message for which Publish waits, and queuedCount does not.
-	readCount, queuedCount, refusedCount, confirmedCount atomic.Uint64
-	// lastReadAtMs is 0 before the first message. waitingSinceMs is 0 while every message that was read is confirmed.
+	// readCount includes a message for which Publish waits. failedCount has the refused and the unconfirmed ones.
+	readCount, failedCount, confirmedCount atomic.Uint64
+	// lastReadAtMs is 0 before the first message. waitingSinceMs is 0 while every message that was read has its result, and
+	// a stream is left whose last message has not failed.
 	lastReadAtMs, waitingSinceMs atomic.Int64
+
+	mutex  sync.Mutex
+	queued map[publisher.StreamID]queuedMessages
+}
+
+type queuedMessages struct {
+	count uint64
+	last  publisher.Sequence
 }
 
 func (p *publishProgress) recordRead() {
@@ -34,21 +53,50 @@ func (p *publishProgress) recordRead() {
 	p.lastReadAtMs.Store(time.Now().UnixMilli())
 }
 
-func (p *publishProgress) recordQueued() { p.queuedCount.Add(1) }
+func (p *publishProgress) recordQueued(id publisher.StreamID, sequence publisher.Sequence) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queued == nil {
+		p.queued = map[publisher.StreamID]queuedMessages{}
+	}
+	p.queued[id] = queuedMessages{p.queued[id].count + 1, sequence}
+}
+
+func (p *publishProgress) takeQueued() (queued map[publisher.StreamID]queuedMessages) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queued, p.queued = p.queued, nil
+	return queued
+}
 
 // recordRefusal ends the wait for the confirmation of a message that was read.
-func (p *publishProgress) recordRefusal() { p.refusedCount.Add(1) }
+func (p *publishProgress) recordRefusal() { p.failedCount.Add(1) }
 
-// trackConfirmations calls flush for the messages so far, again and again until ctx ends.
-func (p *publishProgress) trackConfirmations(ctx context.Context, flush func(context.Context) error) {
+// trackConfirmations waits for the messages so far, again and again until ctx ends.
+func (p *publishProgress) trackConfirmations(ctx context.Context, sender confirmer) {
+	failedIDs, hasLiveStream := map[publisher.StreamID]bool{}, true
 	for retry.Sleep(ctx, confirmationPollInterval) == nil {
-		if p.readCount.Load() == p.confirmedCount.Load()+p.refusedCount.Load() {
+		if hasLiveStream && p.readCount.Load() == p.confirmedCount.Load()+p.failedCount.Load() {
 			p.waitingSinceMs.Store(0)
 			continue
 		}
 		p.waitingSinceMs.CompareAndSwap(0, time.Now().UnixMilli())
-		if queuedCount := p.queuedCount.Load(); queuedCount > p.confirmedCount.Load() && flush(ctx) == nil {
-			p.confirmedCount.Store(queuedCount)
+		queued := p.takeQueued()
+		if len(queued) == 0 {
+			continue
+		}
+		flushError := sender.Flush(ctx)
+		for id, messages := range queued {
+			if flushError == nil || sender.WaitForConfirmation(ctx, id, messages.last) == nil {
+				p.confirmedCount.Add(messages.count)
+				delete(failedIDs, id)
+			} else {
+				p.failedCount.Add(messages.count)
+				failedIDs[id] = true
+			}
+		}
+		isLive := func(id publisher.StreamID) bool { return !failedIDs[id] }
+		if hasLiveStream = len(failedIDs) == 0 || slices.ContainsFunc(slices.Collect(maps.Keys(sender.ListStreams())), isLive); hasLiveStream {
 			p.waitingSinceMs.Store(0)
 		}
 	}
@@ -101,11 +149,11 @@ func startPublishMonitor(s *session, listener net.Listener) *publishMonitor {
 	return m
 }
 
-func (m *publishMonitor) trackProgress(progress *publishProgress, streamName string, flush func(context.Context) error) {
+func (m *publishMonitor) trackProgress(progress *publishProgress, streamName string, sender confirmer) {
 	progress.registerMetrics(m.health.Registry, streamName)
 	m.health.SetReadinessCheck(progress.checkReadiness)
 	m.health.SetReady(true)
-	m.tasks.Go(func() { progress.trackConfirmations(m.ctx, flush) })
+	m.tasks.Go(func() { progress.trackConfirmations(m.ctx, sender) })
 }
 
 func (m *publishMonitor) stop() {

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,6 +24,8 @@ const (
 	cachedNameTimeout = 2 * time.Second
 	// routeTimeout is how long a line waits for the route of a stream that has just been created.
 	routeTimeout = 2 * time.Second
+	// lookupRetryDelay bounds the share of time for which lines of unknown streams wait for an absent ledger.
+	lookupRetryDelay = 15 * routeTimeout
 )
 
 // getStateDirectory gives each selection of streams a directory of its own, so that one configuration serves several publish commands at once.
@@ -64,14 +68,49 @@ func (c *publishCommand) resolveName(s *session, ledger *client.Client, key iden
 
 // hasSponsorStream is hasStream for the sponsor to which publisherKey belongs.
 func hasSponsorStream(ctx context.Context, ledger *client.Client, publisherKey identity.PublicKey, name string) (bool, error) {
-	page, err := ledger.ListStreams(ctx, &apiv1.ListStreamsRequest{PublisherKey: publisherKey.Bytes(), Page: &apiv1.Page{Size: 1}})
-	if err != nil || len(page.Streams) == 0 {
-		return false, err
-	}
-	return hasStream(ctx, ledger, protocol.SponsorID(page.Streams[0].SponsorId), name)
+	found, err := findSponsorStream(ctx, ledger, publisherKey, name)
+	return found != nil, err
 }
 
-// findStream resolves the name on a line. It waits once for the route of a wildcard's stream that the ledger already has.
+// findSponsorStream returns the newest stream called name of the sponsor to which publisherKey belongs, or nil.
+func findSponsorStream(ctx context.Context, ledger *client.Client, publisherKey identity.PublicKey, name string) (*apiv1.Stream, error) {
+	page, err := ledger.ListStreams(ctx, &apiv1.ListStreamsRequest{PublisherKey: publisherKey.Bytes(), Page: &apiv1.Page{Size: 1}})
+	if err != nil || len(page.Streams) == 0 {
+		return nil, err
+	}
+	found, err := ledger.GetStreamByName(ctx, protocol.SponsorID(page.Streams[0].SponsorId), name)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	}
+	return found, err
+}
+
+// routeWaiter decides which lines wait for a route. Every other stream's lines wait behind them.
+type routeWaiter struct {
+	publisherKey identity.PublicKey
+	findStream   func(ctx context.Context, name string) (*apiv1.Stream, error)
+	awaitedIDs   map[uint32]bool
+	// retryAt follows a failed query. Without the ledger no route arrives either.
+	retryAt time.Time
+}
+
+// expectsRoute returns true once for each stream that is open, and has the publisher's key.
+func (w *routeWaiter) expectsRoute(ctx context.Context, name string) bool {
+	if time.Now().Before(w.retryAt) {
+		return false
+	}
+	found, err := w.findStream(ctx, name)
+	if err != nil {
+		w.retryAt = time.Now().Add(lookupRetryDelay)
+	}
+	if !isStreamOpen(found) || !bytes.Equal(found.GetSettings().GetPublisherKey(), w.publisherKey.Bytes()) || w.awaitedIDs[found.Id] {
+		return false
+	}
+	w.awaitedIDs[found.Id] = true
+	return true
+}
+
+// findStream resolves the name on a line. It waits for the route of a stream that has just been created.
 func (c *publishCommand) findStream(ctx context.Context, sender *publisher.Publisher, name string) (publisher.StreamID, error) {
 	id, err := sender.FindStream(name)
 	if err == nil {
@@ -83,10 +122,10 @@ func (c *publishCommand) findStream(ctx context.Context, sender *publisher.Publi
 	}
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
-	if c.awaitedNames[name] || !c.hasStream(ctx, name) {
+	if !c.routes.expectsRoute(ctx, name) {
 		return 0, err
 	}
-	for c.awaitedNames[name] = true; err != nil && retry.Sleep(ctx, routeTimeout/100) == nil; {
+	for err != nil && retry.Sleep(ctx, routeTimeout/100) == nil {
 		id, err = sender.FindStream(name)
 	}
 	return id, err

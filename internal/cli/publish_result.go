@@ -36,17 +36,35 @@ type resultLine struct {
 	IsUncertain bool `json:"is_uncertain,omitempty"`
 }
 
+// lineFailures counts the lines after whose error the command has continued.
+type lineFailures struct {
+	count int
+	first error
+}
+
+func (f *lineFailures) addError(lineNumber int, err error) {
+	f.count, f.first = f.count+1, cmp.Or(f.first, fmt.Errorf("line %d: %w", lineNumber, err))
+}
+
+func (f *lineFailures) getError() error {
+	if f.first == nil {
+		return nil
+	}
+	return fmt.Errorf("lines with an error: %d; the first is %w", f.count, f.first)
+}
+
 // resultPrinter prints the lines' results in order, each once it is final.
 type resultPrinter struct {
+	sender  *publisher.Publisher
 	results chan lineResult
 	task    errgroup.Group
 }
 
 func startResultPrinter(ctx context.Context, s *session, sender *publisher.Publisher) *resultPrinter {
-	p := &resultPrinter{results: make(chan lineResult, maxUnprintedResults)}
+	p := &resultPrinter{sender: sender, results: make(chan lineResult, maxUnprintedResults)}
 	p.task.Go(func() error {
-		var firstFailure error
-		failureCount, output := 0, bufio.NewWriter(s.streams.Output)
+		var failures lineFailures
+		output := bufio.NewWriter(s.streams.Output)
 		for result := range p.results {
 			line, err := resultLine{Line: result.lineNumber, Stream: result.streamName}, result.err
 			if err == nil {
@@ -56,17 +74,13 @@ func startResultPrinter(ctx context.Context, s *session, sender *publisher.Publi
 				line.Sequence, line.SequenceText = result.sequence, result.sequence
 			} else {
 				line.Error, line.IsUncertain = err.Error(), errors.Is(err, publisher.ErrUnconfirmed)
-				firstFailure = cmp.Or(firstFailure, fmt.Errorf("line %d: %w", result.lineNumber, err))
-				failureCount++
+				failures.addError(result.lineNumber, err)
 			}
 			if _ = json.NewEncoder(output).Encode(line); len(p.results) == 0 { //nolint:errchkjson // A closed output must not end the feed.
 				_ = output.Flush()
 			}
 		}
-		if firstFailure != nil {
-			return fmt.Errorf("lines with an error: %d; the first is %w", failureCount, firstFailure)
-		}
-		return nil
+		return failures.getError()
 	})
 	return p
 }
@@ -83,7 +97,7 @@ func waitForConfirmation(ctx context.Context, sender *publisher.Publisher, resul
 
 // addResult returns an error that no later line could avoid.
 func (p *resultPrinter) addResult(result lineResult) error {
-	if p.results <- result; errors.Is(result.err, context.DeadlineExceeded) || errors.Is(result.err, publisher.ErrSuperseded) {
+	if p.results <- result; errors.Is(result.err, context.DeadlineExceeded) || errors.Is(result.err, publisher.ErrSuperseded) && p.sender.IsSuperseded() {
 		return result.err
 	}
 	return nil

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,13 +21,13 @@ func TestClockCheckAllowsForOneRound(t *testing.T) {
 func TestPublisherIsNotReadyWhileAMessageWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var progress publishProgress
-		go progress.trackConfirmations(t.Context(), func(context.Context) error { return nil })
+		go progress.trackConfirmations(t.Context(), failingConfirmer{})
 		progress.recordRead() // Publish blocks.
 		time.Sleep(maxReadyConfirmationDelay)
 		require.NoError(t, progress.checkReadiness())
 		time.Sleep(time.Second)
 		require.ErrorContains(t, progress.checkReadiness(), "unconfirmed for 11s")
-		progress.recordQueued()
+		progress.recordQueued(1, 1)
 		time.Sleep(time.Second)
 		require.NoError(t, progress.checkReadiness())
 	})

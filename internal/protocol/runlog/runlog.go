@@ -190,6 +190,15 @@ func RecordRestore(log *apiv1.RunLog, restoredAt protocol.Timestamp, maxOfflineM
 	appendRun(log, restoredAt, &apiv1.Run{Generation: log.Generation, MaxOfflineMs: maxOfflineMs})
 }
 
+// NewSuccessorLog returns the log of a stream that takes the name of the one with predecessor, or nil. Cursors belong to the
+// name, so its sequence numbers never repeat.
+func NewSuccessorLog(predecessor *apiv1.RunLog) *apiv1.RunLog {
+	if predecessor == nil {
+		return nil
+	}
+	return &apiv1.RunLog{Generation: predecessor.Generation}
+}
+
 // NewEnd returns what the valid proof of a RunEnd frame states.
 func NewEnd(proof wire.HeadProof) *apiv1.RunEnd {
 	header, _ := proof.DecodeHeader()

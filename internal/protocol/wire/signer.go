@@ -63,6 +63,11 @@ func (s *Signer) SetFlags(isOverlapping, isProvisional bool) {
 	s.next.IsOverlapping, s.next.IsProvisional = isOverlapping, isProvisional
 }
 
+// SetLastValues sets those fields of the Header of the frames before the next batch.
+func (s *Signer) SetLastValues(keyID payloadkey.ID, retainedAfter protocol.Sequence) {
+	s.next.KeyID, s.next.RetainedAfter = keyID, retainedAfter
+}
+
 // SignHeartbeat states the stream's head at publishTime.
 func (s *Signer) SignHeartbeat(publishTime time.Time) Frame {
 	return s.signFrame(newFrame(TypeHeartbeat, ciphertextOffset), s.next, publishTime)

@@ -6,6 +6,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 // Bug is a planted violation of the protocol, at the input of one of the cores. Each must fail some history.
@@ -44,6 +45,12 @@ const (
 	NoRecordedEnd          Bug = "no-recorded-end"
 	ReplacedKeyCannotDrain Bug = "replaced-key-cannot-drain"
 	RestoreLeadsClock      Bug = "restore-leads-clock"
+	InheritsUpToPrevious   Bug = "inherits-up-to-previous"
+	InheritsOnlyPrevious   Bug = "inherits-only-previous"
+	EmptyRelayIsWitness    Bug = "empty-relay-is-witness"
+	UnsignedRunStaysOpen   Bug = "unsigned-run-stays-open"
+	ReplacedKeySupersedes  Bug = "replaced-key-supersedes"
+	RecreatedLogIsEmpty    Bug = "recreated-log-is-empty"
 )
 
 // applyFence plants the Fence bugs. They take an earlier run for stopped once enough relays have acknowledged this one, although a
@@ -64,6 +71,16 @@ func (p *publisher) applyFence(log *apiv1.RunLog) *apiv1.RunLog {
 		}
 	}
 	return log
+}
+
+// filterFetchedBatches plants the Inherits bugs, which take the run's Previous for the last message that relays have.
+func (p *publisher) filterFetchedBatches(frames []wire.Frame) []wire.Frame {
+	if p.previous == nil {
+		return frames
+	}
+	return slices.DeleteFunc(frames, func(frame wire.Frame) bool {
+		return p.Bug == InheritsUpToPrevious && decodeHeader(frame).GetHead() > *p.previous || p.Bug == InheritsOnlyPrevious && p.findBatch(*p.previous) == nil
+	})
 }
 
 // continueFromDirectory plants that bug. Without the ledger, a publisher takes the generation and the lease of its host's last one

@@ -1,6 +1,7 @@
 package streamsim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -22,6 +23,14 @@ type host struct {
 	side      int
 	view      view
 	publisher *publisher
+	// keepsLedger means that the host reaches the ledger from any side.
+	keepsLedger bool
+	// requestedAt is publishercore.Config.RequestedAt.
+	requestedAt time.Time
+}
+
+func (w *world) hasLedger(h *host) bool {
+	return w.reachesLedger(h.side) || h.keepsLedger && !w.ledger.isDown
 }
 
 // publisher drives a publishercore.Stream.
@@ -43,7 +52,9 @@ type publisher struct {
 	pending                    []*message
 	needsLedger, isLedgerInUse bool
 	lastRead                   publishercore.LedgerRead
-	hasFailed                  bool
+	hasFailed, hasLedgerFailed bool
+	// previous is that of the run's first frame, for the planted bugs.
+	previous *protocol.Sequence
 	// endedAt is zero until End.
 	endedAt time.Time
 	// exitedAt is zero while the process runs.
@@ -64,7 +75,7 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 	w.record.publishers = append(w.record.publishers, p)
 	key, lockID, clockError := publisherKeys[p.keyIndex], uint64(hostIndex+1), -w.drawDuration(maxClockError)
 	maxRunLength := 0
-	if w.Profile != Clean && w.isOneIn(4) {
+	if w.Profile != Clean && w.Profile != LastValues && w.isOneIn(4) { // The repeats of one message would fill such a generation.
 		maxRunLength = 8
 	}
 	if w.Bug == ProvisionalAfterKnown && !w.reachesLedger(h.side) { // Only the relays' frames then raise the generation.
@@ -75,9 +86,14 @@ func (w *world) startPublisher(hostIndex int) *publisher {
 	}
 	w.record.keyIndexes[uint64(p.id)], h.publisher = p.keyIndex, p
 	w.trace("host %d starts run %d with key %d", hostIndex, p.id, p.keyIndex)
+	verifier := wire.NewVerifier(protocol.NetworkID{}, protocol.StreamScope{}, 0, key.Public(), h.view.log.FormerPublishers...)
+	if w.Bug == ReplacedKeySupersedes {
+		verifier = verifier.WithoutFormerKeys()
+	}
 	p.core = publishercore.NewStream(w.now, publishercore.Config{
 		Key: key.PrivateKey, RunID: p.id, LockID: lockID, EpochLength: epochLength, Budget: publishercore.NewBudget(1 << 20),
-		Verifier:           wire.NewVerifier(protocol.NetworkID{}, protocol.StreamScope{}, 0, key.Public(), h.view.log.FormerPublishers...),
+		Verifier:           verifier,
+		RequestedAt:        h.requestedAt,
 		MaxRunLength:       maxRunLength,
 		GetNetworkTime:     func() time.Time { return w.now.Add(clockError) },
 		IsTimeCorroborated: func() bool { return true },
@@ -109,7 +125,7 @@ func (p *publisher) endRun() {
 
 // poll follows the ledger's routes, redials, and exits as Close does.
 func (p *publisher) poll() {
-	if p.reachesLedger(p.host.side) {
+	if p.hasLedger(p.host) {
 		p.host.view = p.ledger.view
 	}
 	if p.host.view.isClosed && p.Bug == NoEndAfterClosure {
@@ -133,20 +149,28 @@ func (p *publisher) poll() {
 			}
 			p.applyEvent(func() { p.core.HandleDisconnect(p.now, target.id) })
 		case link == nil && isListed:
-			p.links[index] = target.accept(&p.host.side)
+			p.links[index] = p.dialRelay(target)
 			p.applyEvent(func() { p.core.HandleConnect(p.now, target.id) })
 		}
 	}
 	if !p.endedAt.IsZero() && (p.core.IsEndStored() && p.core.HasEnded() && len(p.pending) == 0 || p.now.Sub(p.endedAt) > closeTimeout) {
+		p.record.violation = cmp.Or(p.record.violation, p.checkRunFinished())
 		p.exit()
 	}
 }
 
+func (p *publisher) dialRelay(target *relay) *connection {
+	link := target.accept(&p.host.side)
+	link.toRelay.lastDueAt = target.resumesAt
+	return link
+}
+
 func (p *publisher) publishMessage() {
 	p.applyEvent(func() {
-		if sequence, err := p.core.PublishMessage(p.now, wire.Message{}); err == nil {
-			p.trace("run %d publishes %s", p.id, formatSequence(sequence))
-			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now})
+		drawn := p.drawMessage()
+		if sequence, err := p.core.PublishMessage(p.now, drawn); err == nil {
+			p.trace("run %d publishes %s %s", p.id, formatSequence(sequence), drawn.Subject)
+			p.pending = append(p.pending, &message{sequence: sequence, runID: p.id, publishedAt: p.now, subject: drawn.Subject})
 			if p.LatencyBudget == 0 {
 				p.core.RequestConfirmation(p.now)
 				return
@@ -173,6 +197,9 @@ func (p *publisher) applyEvent(event func()) {
 	event()
 	for actions := p.core.TakeActions(); ; actions = p.core.TakeActions() {
 		p.needsLedger = p.needsLedger || actions.NeedsLedger
+		if actions.NeedsLastValues {
+			p.scheduleTask(p.now, func() { p.applyEvent(p.fetchValues) })
+		}
 		for _, warning := range actions.Warnings {
 			p.trace("run %d: %v", p.id, warning)
 		}
@@ -191,6 +218,9 @@ func (p *publisher) applyEvent(event func()) {
 		if err == nil {
 			p.trace("run %d confirms %s", p.id, formatSequence(waiting.sequence))
 			p.record.confirmed = append(p.record.confirmed, waiting)
+			if err := p.checkLastValues(waiting); err != nil && !p.hasSharedGeneration() && !p.hasLostBatch() {
+				p.record.violation = cmp.Or(p.record.violation, err)
+			}
 		}
 		if isFinal && err != nil {
 			p.hasFailed, p.blamesRestore = true, p.blamesRestore || strings.Contains(err.Error(), "restored")
@@ -208,11 +238,17 @@ func (p *publisher) writeFrames(id protocol.RelayID) {
 		return
 	}
 	p.record.frames = append(p.record.frames, frames...)
+	if len(frames) > 0 && p.previous == nil {
+		p.previous = new(decodeHeader(frames[0]).Previous)
+	}
 	link.send(&link.toRelay, func() {
 		ack := link.relay.receiveFrames(link, p.keyIndex, frames)
 		link.send(&link.fromRelay, func() {
 			if proof, _ := wire.HeadProof(ack.HeadProof).DecodeHeader(); proof.RunID == p.id {
 				p.isFenced[id-1] = true
+			}
+			if p.Bug == EmptyRelayIsWitness && len(ack.HeadProof) == 0 && len(p.record.frames) > 0 && p.previous == nil {
+				ack.HeadProof = wire.NewHeadProof(p.record.frames[0])
 			}
 			if p.Bug == NoSubscriberCursor {
 				ack.SubscriberCursor = 0
@@ -231,6 +267,9 @@ func (p *publisher) exchangeRuns() {
 	update := p.core.GetRunUpdate()
 	if update != nil && p.Bug == NoEndFromRelays {
 		update.Ends = slices.DeleteFunc(update.Ends, func(ended *apiv1.EndedRun) bool { return ended.Id != uint64(p.id) })
+	}
+	if update != nil && p.Bug == UnsignedRunStaysOpen && p.previous == nil {
+		update.Ends = nil
 	}
 	if update.GetStart() != nil && p.lastRead.Log.GetGeneration() != 0 && p.Bug == NoRenumbering && slices.ContainsFunc(p.lastRead.Log.Runs, func(run *apiv1.Run) bool { return run.Id == uint64(p.id) }) {
 		update.Start = nil
@@ -261,7 +300,7 @@ func (p *publisher) returnRead(read publishercore.LedgerRead) {
 
 func (p *publisher) sendToLedger(deliver func()) {
 	p.scheduleTask(p.now.Add(p.drawLatency()), func() {
-		if p.reachesLedger(p.host.side) {
+		if p.hasLedger(p.host) {
 			deliver()
 			return
 		}
@@ -271,7 +310,7 @@ func (p *publisher) sendToLedger(deliver func()) {
 			return
 		}
 		p.scheduleTask(p.now.Add(time.Second), func() {
-			p.needsLedger, p.isLedgerInUse = true, false
+			p.needsLedger, p.isLedgerInUse, p.hasLedgerFailed = true, false, true
 			p.applyEvent(func() { p.core.HandleLedgerFailure(p.now) })
 		})
 	})

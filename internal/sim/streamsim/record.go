@@ -32,12 +32,18 @@ type record struct {
 	// isHealed is true once the faults have ended. The last publisher starts at healedAt, unless the stream is closed.
 	isHealed bool
 	healedAt time.Time
+	// formerStreamEnd is the last confirmed message of the name's closed streams, which a new subscription is not owed.
+	formerStreamEnd protocol.Sequence
+	// violation is the first one that a check has found during the history.
+	violation error
 }
 
 type message struct {
 	sequence    protocol.Sequence
 	runID       wire.RunID
 	publishedAt time.Time
+	// subject is empty unless the message is retained.
+	subject string
 }
 
 // report is a delivery of (after, until] from runID, or a gap if that is 0.
@@ -64,6 +70,7 @@ func (s *subscriber) recordAction(action subscribercore.Action) {
 			if c.isLatest {
 				c.start++
 			}
+			c.start = max(c.start, s.record.formerStreamEnd)
 			if s.highestGeneration != 0 {
 				c.start = max(c.start, s.highestGeneration.GetFirstSequence()-1)
 			}
@@ -108,6 +115,9 @@ func (c *consumer) findMessage(owed *message) (isCovered, isPassed bool) {
 }
 
 func (w *world) checkRecord() (result Result, err error) {
+	if w.record.violation != nil {
+		return result, w.record.violation
+	}
 	generations := map[wire.Run]bool{}
 	for _, frame := range w.record.frames {
 		generations[decodeHeader(frame).GetRun()] = true
@@ -128,8 +138,11 @@ func (w *world) checkRecord() (result Result, err error) {
 // checkSuccession finds publishers that have stopped one another. Those that start after the faults would hide that.
 func (w *world) checkSuccession() error {
 	for _, stopped := range w.record.publishers {
+		isReplaced := func(other *publisher) bool { // Only a restore brings a key back.
+			return other.keyIndex < stopped.keyIndex && len(w.record.restoreTimes) == 0
+		}
 		isSuccessor := func(other *publisher) bool {
-			return !other.core.IsSuperseded() && other.startedAt.Before(w.record.healedAt) && (other.exitedAt.IsZero() || other.exitedAt.After(stopped.startedAt))
+			return !other.core.IsSuperseded() && !isReplaced(other) && other.startedAt.Before(w.record.healedAt) && (other.exitedAt.IsZero() || other.exitedAt.After(stopped.startedAt))
 		}
 		if stopped.hasYielded && stopped.startedAt.Before(w.record.healedAt) && !slices.ContainsFunc(w.record.publishers, isSuccessor) {
 			return fmt.Errorf("seed %d: run %d is %w", w.Seed, stopped.id, ErrNoSuccessor)

@@ -21,6 +21,8 @@ type relay struct {
 	id             protocol.RelayID
 	side           int
 	isDown, isLiar bool
+	// resumesAt is the earliest answer to a publisher that dials the relay.
+	resumesAt time.Time
 
 	view view
 	log  relaycore.Log
@@ -42,6 +44,8 @@ func (w *world) startRelays() {
 	liarCount := w.random.IntN(3)
 	if w.Profile.hasAnyLiars() {
 		liarCount = 1 + w.random.IntN(relayCount)
+	} else if w.Profile == LastValues || w.Profile == Successions {
+		liarCount = 0
 	}
 	for index := range w.relays {
 		w.relays[index] = &relay{world: w, id: protocol.RelayID(index + 1), isLiar: index < liarCount, leftAt: w.now.Add(-time.Hour)}

@@ -23,7 +23,10 @@ var (
 	isTraced    = flag.Bool("trace-history", false, "print each event")
 )
 
-var profiles = map[string]streamsim.Profile{"all-faults": streamsim.AllFaults, "any-liars": streamsim.AnyLiars, "clean": streamsim.Clean, "overlaps": streamsim.Overlaps}
+var profiles = map[string]streamsim.Profile{
+	"all-faults": streamsim.AllFaults, "any-liars": streamsim.AnyLiars, "clean": streamsim.Clean, "overlaps": streamsim.Overlaps,
+	"last-values": streamsim.LastValues, "successions": streamsim.Successions,
+}
 
 // TestMain collects garbage rarely, because the live heap is tiny. That more than halves the time.
 func TestMain(m *testing.M) {
@@ -113,6 +116,12 @@ func TestCheckerFindsEachPlantedBug(t *testing.T) {
 		{streamsim.StaleLatest, streamsim.Clean, streamsim.ErrNeedlessGap, false},
 		{streamsim.NoRecordedEnd, streamsim.Clean, streamsim.ErrNeedlessGap, true},
 		{streamsim.ReplacedKeyCannotDrain, streamsim.Clean, streamsim.ErrNeedlessGap, false},
+		{streamsim.InheritsUpToPrevious, streamsim.LastValues, streamsim.ErrReplacedValue, false},
+		{streamsim.InheritsOnlyPrevious, streamsim.LastValues, streamsim.ErrLostValue, false},
+		{streamsim.EmptyRelayIsWitness, streamsim.LastValues, streamsim.ErrReplacedValue, false},
+		{streamsim.UnsignedRunStaysOpen, streamsim.Successions, streamsim.ErrOpenRun, false},
+		{streamsim.ReplacedKeySupersedes, streamsim.Successions, streamsim.ErrNoSuccessor, false},
+		{streamsim.RecreatedLogIsEmpty, streamsim.Successions, streamsim.ErrSilentLoss, false},
 	} {
 		t.Run(string(row.bug), func(t *testing.T) {
 			if row.isRare && !*hasRareBugs {

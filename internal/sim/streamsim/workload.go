@@ -20,7 +20,11 @@ func (w *world) drawRoute() []protocol.RelayID {
 	for {
 		var route []protocol.RelayID
 		liarCount := 0
-		for _, index := range w.random.Perm(relayCount)[:3+w.random.IntN(3)] {
+		order, size := w.random.Perm(relayCount), 3+w.random.IntN(3)
+		if w.Profile == LastValues {
+			size = 5
+		}
+		for _, index := range order[:size] {
 			if route = append(route, w.relays[index].id); w.relays[index].isLiar {
 				liarCount++
 			}
@@ -47,6 +51,10 @@ func (w *world) runWorkload() {
 			w.injectCleanEvent()
 		case Overlaps:
 			w.injectOverlapEvent()
+		case LastValues:
+			w.injectValueEvent()
+		case Successions:
+			w.injectSuccessionEvent()
 		default:
 			w.injectFault()
 		}

@@ -39,6 +39,10 @@ const (
 	Clean
 	// Overlaps is AnyLiars with one lasting partition and many late subscribers, which find wrong leases.
 	Overlaps
+	// LastValues retains subjects through crashes, takeovers, outages and restarts that leave a copy, and has no liar.
+	LastValues
+	// Successions has simultaneous starts, wildcards of a new key and recreated streams, and no liar.
+	Successions
 )
 
 func (p Profile) hasAnyLiars() bool { return p == AnyLiars || p == Overlaps }

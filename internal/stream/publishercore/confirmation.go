@@ -79,11 +79,12 @@ func (s *Stream) skipDiscardedMessages(now time.Time) {
 	c := &s.confirmation
 	for c.isPending() {
 		discardCount, gapCount, firstEnd := 0, 0, c.published
+		hasProvenDiscard := s.countFeeds(func(feed *feed) bool { return feed.discardedUntil > c.confirmed }) > 0
 		for _, feed := range s.feeds {
 			if until := max(feed.discardedUntil, s.findObscuredEnd(now, feed)); until > c.confirmed {
 				discardCount, firstEnd = discardCount+1, min(firstEnd, until)
-			} else if c.isStalled(now) && s.hasUnconfirmedBatchThrough(feed.gapEnd) { // It may have followed that run unseen.
-				gapCount++
+			} else if c.isStalled(now) && s.hasUnconfirmedBatchThrough(feed.gapEnd) && (hasProvenDiscard || feed.hasLastingGap(now)) {
+				gapCount++ // It may have followed that run unseen.
 			}
 		}
 		if discardCount == 0 || len(s.feeds)-discardCount-gapCount >= s.getMajority() {

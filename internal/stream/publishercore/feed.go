@@ -36,6 +36,7 @@ type feed struct {
 	// proof is the relay's last verified frame, if that belongs to another publisher. endProof is its encoding, for a RunEnd.
 	proof    wire.Header
 	endProof wire.HeadProof
+	source   valueSource
 	// subscriberCursor is the relay's last StreamAck.subscriber_cursor.
 	subscriberCursor protocol.Sequence
 	// isRunStalled is true if the relay reports that the publisher of proof has gone silent.
@@ -48,6 +49,8 @@ type feed struct {
 
 	// The relay has been sent, and has acknowledged, the batches through these messages. It lacks the one at gapEnd.
 	sent, acknowledged, gapEnd protocol.Sequence
+	// gapChangedAt is when the relay first stated gapEnd after the last Attach.
+	gapChangedAt time.Time
 	// resumedAfter is where sending started after the last Attach, or after the history was empty.
 	resumedAfter protocol.Sequence
 	// discardedUntil bounds the messages that the relay lacks without knowing it, because it followed a higher run.
@@ -84,6 +87,11 @@ func (f *feed) isAwaitingAttach() bool {
 }
 
 func (f *feed) isAwaitingAck() bool { return f.isAttached() && f.sent > f.acknowledged }
+
+// hasLastingGap reports whether a resend has had the time to change gapEnd.
+func (f *feed) hasLastingGap(now time.Time) bool {
+	return f.isAttached() && now.Sub(f.gapChangedAt) >= ProgressTimeout
+}
 
 // Requests are the control frames that the driver must write after the frames of AppendFrames. It may combine
 // those of several streams.
@@ -134,7 +142,7 @@ func (s *Stream) countFeeds(isCounted func(*feed) bool) (count int) {
 // HandleConnect reports a new connection to relay. It cancels earlier entries of Actions.Writable.
 func (s *Stream) HandleConnect(now time.Time, relay protocol.RelayID) {
 	if feed := s.findFeed(relay); feed != nil {
-		feed.attachCount, feed.isScheduled = 0, false
+		feed.attachCount, feed.isScheduled, feed.source.mayHaveRestarted = 0, false, true
 		s.attachFeed(now, feed)
 	}
 }
@@ -171,9 +179,17 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		return nil
 	}
 	defer s.reviewFeeds(now)
-	if err := s.recordRelayRun(now, feed, state); err != nil {
+	err := s.recordRelayRun(now, feed, state)
+	if feed.source.isRefusing = err != nil; err != nil {
 		feed.state = feedAttaching
 		return err
+	}
+	if s.signer == nil || s.inheritance != nil {
+		feed.source.recordAck(feed, state)
+	}
+	gapEnd := max(protocol.Sequence(state.GetGapEnd()), feed.discardedUntil)
+	if gapEnd != feed.gapEnd || feed.state == feedAttaching {
+		feed.gapChangedAt = now
 	}
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
@@ -188,7 +204,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	if feed.followsRun && head > feed.acknowledged {
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
 	}
-	feed.gapEnd, feed.hasBackpressure = max(protocol.Sequence(state.GetGapEnd()), feed.discardedUntil), state.GetBackpressure()
+	feed.gapEnd, feed.hasBackpressure = gapEnd, state.GetBackpressure()
 	feed.queueDelay = time.Duration(state.GetQueueDelayMs()) * time.Millisecond
 	s.scheduleFeed(feed)
 	return nil

@@ -35,8 +35,14 @@ type lastValues struct {
 	size    int
 	// offset counts the bytes of the batches that were published beside the values.
 	offset int64
-	// inherited is the predecessor's suffix until its values are known.
-	inherited inheritance
+	// lastMessage is the stream's last one that is no repeat.
+	lastMessage messagePosition
+}
+
+type messagePosition struct {
+	sequence   protocol.Sequence
+	hour       payloadkey.Hour
+	isRetained bool
 }
 
 type lastValue struct {
@@ -83,6 +89,10 @@ func (v *lastValues) sealBatch(after protocol.Sequence, networkTime time.Time) p
 			origin.PublishedAtMicros = networkTime.UnixMicro()
 		}
 	}
+	// Only repeatLostValues moves every value above the last message. The suffix keeps that for as long as its hours allow.
+	if last := v.lastMessage; last.sequence != 0 && !last.isRetained && last.hour+1 >= payloadkey.GetHour(networkTime) {
+		return min(v.getOldest().position, last.sequence) - 1
+	}
 	return v.getOldest().position - 1
 }
 
@@ -95,16 +105,34 @@ func (s *Stream) publishBesideValues(now time.Time, message wire.Message) (proto
 	if replaced := v.bySubject[message.Subject]; replaced != nil {
 		message.IsRetained, size = true, size-replaced.Value.(*lastValue).repeat.GetSize()
 	}
-	if message.IsRetained && len(message.Payload) > 0 && size > MaxRetainedSize {
+	if message.IsRetained && len(message.Payload) > 0 && size > max(MaxRetainedSize, v.size) { // Merged values may exceed the limit.
 		return 0, fmt.Errorf("%w: the stream's retained values would take %d bytes, limit is %d", ErrPayloadTooLarge, size, MaxRetainedSize)
 	}
 	networkTime := s.config.GetNetworkTime()
 	s.repeatValues(now, networkTime, message.GetSize())
 	repeat.Origin.Sequence = s.addMessage(now, message)
+	v.lastMessage = messagePosition{repeat.Origin.Sequence, payloadkey.GetHour(networkTime), message.IsRetained}
 	if v.offset += int64(message.GetSize()); message.IsRetained {
 		v.setValue(lastValue{repeat: repeat, position: repeat.Origin.Sequence, offset: v.offset, hour: payloadkey.GetHour(networkTime)})
 	}
 	return repeat.Origin.Sequence, nil
+}
+
+// repeatLostValues repeats the values without a message when a majority of the relays lacks one, and no batch of the history has it.
+func (s *Stream) repeatLostValues(now time.Time) {
+	if s.values.ordered.Len() == 0 || s.phase != phaseRunning || s.inheritance != nil || s.run.provisional != 0 || s.history.isFull() {
+		return
+	}
+	position := s.values.getOldest().position
+	lacksValue := func(feed *feed) bool {
+		return feed.isAttached() && feed.followsRun && position <= feed.gapEnd && feed.gapEnd < s.getNextSequence() &&
+			(position <= s.confirmation.confirmed || position < s.run.firstGeneration.GetFirstSequence()) && len(s.history.listRange(s.getReplayStart(), feed.gapEnd)) == 0
+	}
+	if s.countFeeds(lacksValue) >= s.getMajority() {
+		s.values.markOverdue()
+		s.repeatValues(now, s.config.GetNetworkTime(), 0)
+		s.SealBatch(now)
+	}
 }
 
 // repeatValues spreads the due repeats over the messages, about byteCount for each. It sends all values that would otherwise

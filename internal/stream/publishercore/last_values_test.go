@@ -32,14 +32,6 @@ func (p *testPublisher) retainValue(subject, payload string) {
 	require.NoError(p.world.t, p.flushMessages())
 }
 
-// copyBatches returns those of relay 0.
-func (w *world) copyBatches() (frames []wire.Frame) {
-	for _, frame := range w.listFrames(0, wire.TypeBatch) {
-		frames = append(frames, slices.Clone(frame))
-	}
-	return frames
-}
-
 // readLastValues is a subscriber of relay 0 that has only the keys of the last values' hours. It returns "SEQUENCE PAYLOAD" by subject.
 func (p *testPublisher) readLastValues() (values map[string]string, byteCount int) {
 	values = map[string]string{}
@@ -96,7 +88,6 @@ func TestSuffixHoldsExactlyTheLastValuesAndStaysShort(t *testing.T) {
 				p.disconnectRelays(0, 1, 2, 3, 4)
 				p.Stop(errClosed)
 				p = w.startPublisher()
-				p.HandleInheritedBatches(w.copyBatches())
 			}
 			w.advanceTime(time.Second)
 			values, byteCount := p.readLastValues()
@@ -107,27 +98,35 @@ func TestSuffixHoldsExactlyTheLastValuesAndStaysShort(t *testing.T) {
 }
 
 func TestRelayCannotMakeASuccessorRepeatAReplacedValue(t *testing.T) {
-	w := newWorld(t)
-	first := w.startPublisher()
-	for _, value := range [][2]string{{"early", "1"}, {"a", "replaced"}, {"a", "current"}, {"late", "1"}} {
-		first.retainValue(value[0], value[1])
+	for name, row := range map[string]struct {
+		liarCount        protocol.RelayID
+		isKept           func(batchNumber uint32) bool
+		expectedSubjects []string
+	}{
+		"all omit one batch":   {5, func(number uint32) bool { return number != 3 }, []string{"late"}},
+		"four omit the end":    {4, func(number uint32) bool { return number <= 2 }, []string{"a", "early", "late"}},
+		"four omit one batch":  {4, func(number uint32) bool { return number != 3 }, []string{"a", "early", "late"}},
+		"four omit everything": {4, func(uint32) bool { return false }, []string{"a", "early", "late"}},
+	} {
+		w := newWorld(t)
+		first := w.startPublisher()
+		for _, value := range [][2]string{{"early", "1"}, {"a", "replaced"}, {"a", "current"}, {"late", "1"}} {
+			first.retainValue(value[0], value[1])
+		}
+		first.closeCleanly()
+		expected, _ := first.readLastValues()
+		maps.DeleteFunc(expected, func(subject, _ string) bool { return !slices.Contains(row.expectedSubjects, subject) })
+		p := w.addPublisher(nil, 0, 1, 2, 3, 4)
+		p.filterFetch = func(fetch Fetch, frames []wire.Frame) ([]wire.Frame, bool) {
+			return slices.DeleteFunc(frames, func(frame wire.Frame) bool {
+				header, _ := frame.DecodeHeader()
+				return fetch.Relay <= row.liarCount && !row.isKept(header.BatchNumber)
+			}), true
+		}
+		p.publishConfirmed("next")
+		values, _ := p.readLastValues()
+		require.Equal(t, expected, values, name)
 	}
-	first.closeCleanly()
-	expected, _ := first.readLastValues()
-	p := w.startPublisher()
-	require.ErrorIs(t, p.tryPublish("early"), ErrWouldBlock)
-	p.HandleInheritedBatches(w.copyBatches()[:2])
-	p.HandleInheritedBatches(slices.Delete(w.copyBatches(), 2, 3))
-	require.ErrorIs(t, p.tryPublish("early"), ErrWouldBlock)
-
-	incomplete := *p.Stream
-	incomplete.EndInheritance()
-	require.Equal(t, []string{"late"}, slices.Collect(maps.Keys(incomplete.values.bySubject)))
-
-	p.HandleInheritedBatches(w.copyBatches())
-	p.publishConfirmed("next")
-	values, _ := p.readLastValues()
-	require.Equal(t, expected, values)
 }
 
 func TestRetainedValuesAreBounded(t *testing.T) {
@@ -150,7 +149,6 @@ func TestShortRunRepeatsFewInheritedValues(t *testing.T) {
 	}
 	first.closeCleanly()
 	p := w.startPublisher()
-	p.HandleInheritedBatches(w.copyBatches())
 	p.retainValue("next", "value")
 	require.Equal(t, 2, p.countMessages())
 	values, _ := p.readLastValues()

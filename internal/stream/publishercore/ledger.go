@@ -41,7 +41,7 @@ func (s *Stream) GetRunUpdate() *apiv1.RunUpdate {
 	if s.phase != phaseStopped && r.start != nil {
 		update.Start, update.Ends = r.start, s.listRelayEnds()
 	}
-	if r.end != nil && !r.isEndRecorded && s.signer != nil && (r.registered != 0 || update.Start != nil) {
+	if r.end != nil && !r.isEndRecorded && (r.registered != 0 || update.Start != nil) {
 		update.Ends, r.hasSubmittedEnd = append(update.Ends, &apiv1.EndedRun{Id: uint64(s.config.RunID), End: r.end}), true
 	}
 	if update.Start == nil && len(update.Ends) == 0 {
@@ -98,6 +98,7 @@ func (s *Stream) findTakeover(now time.Time, own *apiv1.Run) string {
 	case own.GetStopped():
 		return "the sponsor has declared this publisher dead"
 	case s.config.LockID != 0 && last.GetLockId() == s.config.LockID: // An earlier run of this publisher, whose end is under way.
+	case wire.Generation(last.GetGeneration()) < s.config.Verifier.GetFirstGeneration(): // A replaced key cannot keep the stream.
 	case r.registered == 0 && last.GetId() != 0 && !runlog.IsFinished(last) && s.followsOwnStart(now, time.UnixMilli(last.StartedAtMs)):
 		return "it started later"
 	}
@@ -220,7 +221,7 @@ func (s *Stream) reviewEnd(own *apiv1.Run) {
 	case r.end == nil || r.isEndRecorded:
 	case own == nil && s.phase == phaseEnding && r.read.IsPublisher && uint64(r.provisional) > r.read.Log.GetGeneration() && !r.isInterrupted:
 		r.hasSubmittedEnd = false // It goes with the start.
-	case own == nil || own.End != nil || r.hasSubmittedEnd || s.signer == nil:
+	case own == nil || own.End != nil || r.hasSubmittedEnd:
 		r.isEndRecorded = true
 	default:
 		s.requestLedger()

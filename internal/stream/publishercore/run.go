@@ -2,6 +2,7 @@ package publishercore
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -151,6 +152,7 @@ func (s *Stream) continueInGeneration(now time.Time, generation wire.Generation,
 	for _, feed := range s.feeds {
 		s.recordForeignRun(feed)
 	}
+	s.prepareRenumbering(now)
 	s.startGeneration(now, generation, next.Previous, next.UncertainBefore)
 }
 
@@ -159,7 +161,7 @@ func (s *Stream) startGeneration(now time.Time, generation wire.Generation, prev
 	if s.signer != nil {
 		last = s.signer.GetNextHeader()
 	} else {
-		last = s.inheritValues(previous, uncertainBefore != 0)
+		s.inheritance = newInheritance(now, previous)
 	}
 	s.signer = wire.NewSigner(wire.SignerConfig{
 		Key: s.config.Key, Network: s.config.Network, Scope: s.config.Scope, Stream: s.config.Stream,
@@ -168,6 +170,7 @@ func (s *Stream) startGeneration(now time.Time, generation wire.Generation, prev
 	})
 	s.phase, s.run.firstGeneration, s.actions.HasProgress = phaseRunning, cmp.Or(s.run.firstGeneration, generation), true
 	s.updateFlags(now)
+	s.reviewInheritance(now)
 	s.broadcastStatement(now, nil)
 }
 
@@ -198,8 +201,10 @@ func (s *Stream) requestEnd() {
 		if s.mayFollowOtherRun() {
 			r.end.UncertainBefore = uint64(r.proposed)
 		}
+	} else { // The run does not know what it would have continued from, so the ledger records only that it has stopped.
+		r.end.UncertainBefore = math.MaxUint64
 	}
-	if r.isEndRecorded = r.proposed == 0 && s.signer == nil; !r.isEndRecorded {
+	if r.isEndRecorded = r.proposed == 0 && r.registered == 0 && s.signer == nil; !r.isEndRecorded {
 		s.requestLedger()
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Package streamsim checks the runs under faults. These tests pin the documented timing.
@@ -437,5 +436,5 @@ func TestFalseGapsOfAMinorityFailNoMessageThatAResendConfirms(t *testing.T) {
 		w.relays[index].foreignGapEnd = (p.getGeneration() + 1).GetFirstSequence()
 	}
 	p.connectRelays(0, 1, 2, 3, 4)
-	expectedfailure.Require(t, "false-gap-fails-confirmation", p.flushMessages(), "followed another publisher")
+	require.NoError(t, p.flushMessages())
 }

@@ -80,7 +80,7 @@ type Actions struct {
 	// NeedsLedger means that the driver must submit GetRunUpdate, read the stream's log, and pass it to HandleRunLog. It
 	// calls HandleLedgerFailure after each failed attempt, and repeats it, also for a stream that has stopped.
 	NeedsLedger bool
-	// NeedsLastValues means that the driver must fetch GetInheritedRange from the relays, for HandleInheritedBatches.
+	// NeedsLastValues means that the driver must call StartFetch once it can open another connection.
 	NeedsLastValues bool
 	// Warnings are for the log.
 	Warnings []error
@@ -121,7 +121,9 @@ type Stream struct {
 	keyID       payloadkey.ID
 	key         payloadkey.Key
 
-	values       lastValues
+	values lastValues
+	// inheritance is nil once the values of the earlier runs are known.
+	inheritance  *inheritance
 	history      history
 	confirmation confirmation
 	pacer        pacer
@@ -160,8 +162,11 @@ func (s *Stream) PublishMessage(now time.Time, message wire.Message) (protocol.S
 	if s.stopCause != nil {
 		return 0, s.stopCause
 	}
-	if s.phase != phaseRunning || s.values.isInheriting() || !s.admitMessage(now) {
+	if s.phase != phaseRunning || s.isAwaitingValues() || !s.admitMessage(now) {
 		return 0, ErrWouldBlock
+	}
+	if s.inheritance != nil {
+		s.endInheritance(now)
 	}
 	if message.IsRetained || len(s.values.bySubject) > 0 {
 		return s.publishBesideValues(now, message)
@@ -245,7 +250,7 @@ func (s *Stream) GetDeadline() time.Time {
 }
 
 func (s *Stream) getFeedDeadline() time.Time {
-	if s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0 {
+	if s.phase != phaseRunning || s.isAwaitingValues() || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0 {
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
 	deadline := s.heartbeatAt
@@ -285,8 +290,10 @@ func (s *Stream) Tick(now time.Time) {
 // reviewFeeds draws the consequences of a change in any feed.
 func (s *Stream) reviewFeeds(now time.Time) {
 	s.advanceStart(now)
+	s.reviewInheritance(now)
 	s.updateConfirmation(now)
 	s.releaseReserve()
+	s.repeatLostValues(now)
 	s.actions.HasProgress = true
 }
 
@@ -329,7 +336,7 @@ func (s *Stream) Stop(cause error) {
 		s.requestEnd()
 	}
 	s.phase, s.stopCause, s.builder, s.actions.HasProgress = phaseStopped, cause, wire.BatchBuilder{}, true
-	s.values = lastValues{}
+	s.values, s.inheritance = lastValues{}, nil
 	for len(s.history.batches) > 0 {
 		s.history.removeOldest()
 	}

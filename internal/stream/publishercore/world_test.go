@@ -85,6 +85,9 @@ type testPublisher struct {
 	warnings                        []error
 	cadence                         Cadence[struct{}]
 	needsLedger, isCutOffFromLedger bool
+	needsLastValues                 bool
+	// filterFetch, unless nil, changes a relay's answer. The answer ends at a timeout unless isComplete.
+	filterFetch func(fetch Fetch, frames []wire.Frame) (_ []wire.Frame, isComplete bool)
 }
 
 func newWorld(t require.TestingT) *world { return &world{t: t, now: time.Unix(1_800_000_000, 0)} }
@@ -143,6 +146,7 @@ func (w *world) advanceTime(duration time.Duration) {
 				p.Tick(w.now)
 			}
 			p.exchangeRuns()
+			p.fetchValues()
 			for index := range p.links {
 				p.takeActions()
 				p.runTurn(index)
@@ -204,6 +208,7 @@ func (p *testPublisher) takeActions() {
 		p.cadence.AddBatch(p.world.now, struct{}{}, false)
 	}
 	p.needsLedger = p.needsLedger || actions.NeedsLedger
+	p.needsLastValues = p.needsLastValues || actions.NeedsLastValues
 	p.warnings = append(p.warnings, actions.Warnings...)
 	for _, relay := range actions.Writable {
 		p.links[relay-1].isWritable = true
@@ -291,6 +296,34 @@ func (p *testPublisher) closeCleanly() {
 	p.End(p.world.now, errClosed)
 	p.world.waitUntil(func() bool { return p.HasEnded() && p.IsEndStored() })
 	p.Stop(errClosed)
+}
+
+func (p *testPublisher) fetchValues() {
+	w := p.world
+	if p.takeActions(); !p.needsLastValues {
+		return
+	}
+	p.needsLastValues = false
+	fetch, isNeeded := p.StartFetch(w.now)
+	if !isNeeded {
+		return
+	}
+	frames, isComplete := slices.DeleteFunc(w.listFrames(int(fetch.Relay-1), wire.TypeBatch), func(frame wire.Frame) bool {
+		header, _ := frame.DecodeHeader()
+		return header.GetHead() <= fetch.After || header.FirstSequence > fetch.Until
+	}), true
+	if p.filterFetch != nil {
+		frames, isComplete = p.filterFetch(fetch, frames)
+	}
+	for _, frame := range frames {
+		require.NoError(w.t, p.HandleFetchedBatch(w.now, frame))
+	}
+	if isComplete {
+		p.EndFetch(w.now, &apiv1.RepairEnd{Head: uint64(fetch.Until)})
+	} else {
+		w.now = w.now.Add(fetch.Timeout)
+		p.EndFetch(w.now, nil)
+	}
 }
 
 func (p *testPublisher) exchangeRuns() {

@@ -13,7 +13,7 @@ import (
 func (l *Log) NewStreamAck(needsProof bool) *apiv1.StreamAck {
 	ack := &apiv1.StreamAck{Head: uint64(l.head), GapEnd: uint64(l.GetGapEnd())}
 	if needsProof {
-		ack.HeadProof = l.ProveHead()
+		ack.HeadProof, ack.HasEarlierRun = l.ProveHead(), l.hasEarlierRun
 	}
 	if l.subscriberCursor > l.head {
 		ack.SubscriberCursor = uint64(l.subscriberCursor)

@@ -21,6 +21,8 @@ type Log struct {
 	subscriberCursor protocol.Sequence
 	// isHeadCurrent means that a publisher has shown the log's head to be the stream's.
 	isHeadCurrent bool
+	// hasEarlierRun means that the log has accepted frames of several publishers.
+	hasEarlierRun bool
 	// resent is the last range that a publisher has sent again without an omission.
 	resent Gap
 	// gapsChangedAt is when a gap last opened or shrank.
@@ -86,6 +88,7 @@ func (l *Log) Append(header wire.Header, frame wire.Frame, now protocol.Timestam
 	} else {
 		l.latestFrame = slices.Clone(frame)
 	}
+	l.hasEarlierRun = l.hasEarlierRun || l.frameCount > 0 && header.RunID != l.latest.RunID
 	l.head, l.latest = max(l.head, header.GetHead()), header
 	l.frameCount++
 	return outcome
