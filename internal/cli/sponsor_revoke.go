@@ -53,7 +53,7 @@ func (c *sponsorRevokeCommand) Run(s *session) error {
 	}
 	record := output.NewRecord("accounts", strings.Join(c.Accounts, " "))
 	if !c.Undo {
-		record = record.Add("denied_until", protocol.Timestamp(request.Revocations[0].DeniedUntilMs))
+		record = record.Add("denied_until", protocol.Timestamp(request.Revocations[0].DeniedUntilMs).Time())
 	}
 	return s.printRecord(record)
 }

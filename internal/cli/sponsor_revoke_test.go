@@ -47,7 +47,7 @@ func TestRevokeEndsTheSubscriptionsOfOneAccount(t *testing.T) {
 	require.Empty(t, revoked)
 
 	startTime := time.Now()
-	mustRun("", "sponsor", "revoke", "alice")
+	require.Regexp(t, `denied_until +\d{4}-\d\d-\d\d`, mustRun("", "sponsor", "revoke", "alice"))
 	select {
 	case outcome := <-revoked:
 		t.Logf("the subscription ended %s after the command started", time.Since(startTime))

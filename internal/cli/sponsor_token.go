@@ -80,7 +80,7 @@ func (c *sponsorTokenCommand) Run(s *session) error {
 		Issuer: c.TokenIssuer, Audience: c.TokenAudience,
 	})
 	if err != nil {
-		return err
+		return newUsageError("--token-secret %s: %w", c.TokenSecret, err)
 	}
 	return s.printValue("token", token)
 }

@@ -14,6 +14,9 @@ const (
 	maxJuryPercent = 60
 	// maxCountingSeatMessages buys about twelve misses. More would hardly shorten a jury.
 	maxCountingSeatMessages = 1500
+	// sentinelReserve is the part of the pool that first juries on sentinels' accusations leave, and rules5SentinelReserve its successor.
+	sentinelReserve       = wholeBucket / 3
+	rules5SentinelReserve = wholeBucket * 45 / 100
 	// prepaidPercent of its budget is what a counting jury reserves at its draw, and about what it spends on a dropper.
 	prepaidPercent = 30
 	// instalmentsPerEpoch is the number of parts in which it reserves the rest.
@@ -350,10 +353,9 @@ func (c *rules4) getFollowUpReserve() uint64 {
 	return c.convertToBillionths(uint64(max(dueCount, c.getBalance()-account.GetWindowBalance(c.budget.Pool.Capacity)+allCount)))
 }
 
-// getSentinelReserve returns the part of the pool that first juries on sentinels' accusations leave.
 func (c *rules4) getSentinelReserve() uint64 {
 	if c.rulesVersion < 5 {
-		return wholeBucket / 3
+		return sentinelReserve
 	}
-	return wholeBucket * 45 / 100
+	return rules5SentinelReserve
 }

@@ -62,6 +62,10 @@ func (s *State) listChangeNumbers(signer identity.PublicKey, body *apiv1.Transac
 		if owner := s.sponsorsByKey[signer]; owner != nil {
 			numbers = append(numbers, &owner.changeNumbers.Budget)
 		}
+	case *apiv1.TransactionBody_RevokeAccounts:
+		if owner := s.sponsorsByKey[signer]; owner != nil {
+			numbers = owner.appendRevocationChangeNumbers(numbers, action.RevokeAccounts)
+		}
 	case *apiv1.TransactionBody_CreateStreams:
 		if owner := s.sponsorsByKey[signer]; owner != nil {
 			for _, order := range action.CreateStreams.GetStreams() {

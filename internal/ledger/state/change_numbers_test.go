@@ -2,8 +2,10 @@ package state_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
@@ -48,7 +50,9 @@ func TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject(t *testing.T) {
 	publisherKey, rate := newSettings(&apiv1.StreamUpdate{PublisherKey: unknownSigner.Public().Bytes()}), newSettings(&apiv1.StreamUpdate{DeclaredMessagesPerS: new(uint32(0))})
 	start, end := &apiv1.SetMaintenance{RelayId: 1, Enabled: true}, &apiv1.SetMaintenance{RelayId: 1}
 	creation := &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("news", 5, 500, 5000)}}
-	for name, test := range map[string]struct {
+	revokeAlice, restoreAlice := newRevokeAccounts(template, time.Hour, "alice"), newRevokeAccounts(template, 0, "alice")
+	budget := &apiv1.SetBudget{MonthlyLimit: 100_000, RunwayMs: 10 * epochLength.Milliseconds()}
+	tests := map[string]struct {
 		signer       identity.PrivateKey
 		delayed      transaction.Action
 		later        actions
@@ -61,6 +65,7 @@ func TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject(t *testing.T) {
 		"stream pay":                {sponsor, newUpdate(1, 600), actions{newUpdate(1, 700)}, true},
 		"closed stream":             {sponsor, creation, actions{creation, &apiv1.CloseStream{StreamId: 3}}, true},
 		"closed streams":            {sponsor, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("quotes", 5, 500, 5000)}}, actions{&apiv1.CloseStreams{StreamIds: []uint32{1}}}, true},
+		"creation after closures":   {sponsor, &apiv1.CloseStreams{StreamIds: []uint32{1}}, actions{&apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("quotes", 5, 500, 5000)}}}, true},
 		"repeated creation":         {sponsor, &apiv1.CloseStream{StreamId: 1}, actions{&apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("quotes", 5, 500, 5000)}}}, true},
 		"reused name":               {sponsor, creation, actions{creation, &apiv1.CloseStream{StreamId: 3}, creation}, true},
 		"relay count":               {sponsor, relayCount, actions{relayCount}, true},
@@ -71,6 +76,10 @@ func TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject(t *testing.T) {
 		"closure":                   {sponsor, &apiv1.CloseStreams{StreamIds: []uint32{1, 2}}, actions{newUpdate(1, 700), &apiv1.CloseStream{StreamId: 2}}, false},
 		"creation":                  {sponsor, creation, actions{creation, newUpdate(3, 500)}, false},
 		"services":                  {sponsor, newServices("a:1"), actions{newServices("a:2")}, true},
+		"budget":                    {sponsor, budget, actions{budget}, true},
+		"lifted revocation":         {sponsor, restoreAlice, actions{revokeAlice}, true},
+		"revocation":                {sponsor, revokeAlice, actions{revokeAlice, restoreAlice}, true},
+		"other account":             {sponsor, restoreAlice, actions{newRevokeAccounts(template, time.Hour, "bob")}, false},
 		"launch time":               {admin, newLaunch(60_000), actions{newLaunch(90_000)}, true},
 		"restriction":               {admin, newAdmission(sponsor, "sponsor", false), actions{newAdmission(sponsor, "sponsor", true)}, true},
 		"corrected sponsor key":     {admin, newAdmission(unknownSigner, "new", false), actions{newAdmission(owner, "new", false)}, true},
@@ -79,7 +88,23 @@ func TestDelayedTransactionIsSupersededOnlyByAChangeOfItsSubject(t *testing.T) {
 		"other stream":              {sponsor, newUpdate(1, 600), actions{newUpdate(2, 700), creation}, false},
 		"other sponsor":             {admin, newAdmission(unknownSigner, "old", false), actions{newAdmission(owner, "new", false)}, false},
 		"maintenance of a node key": {owner, newKeyReplacement("second"), actions{start, end}, false},
-	} {
+	}
+	// These add to a record, report on a time that they name, or need a key or approval that a later change withdraws.
+	checkedActions := []protoreflect.Name{
+		"transfer", "change_ledger_members", "activate_rules", "replace_admin_key", "top_up_stream", "report_publish_rates", "report_audiences",
+		"report_service", "join_relay", "add_stake", "leave_relay", "withdraw_stake", "reduce_stake", "flag_relay", "cast_vote", "submit_sentinel_record",
+		"withhold_pay", "report_delivery_quality", "escrow_service_key", "store_replaced_secrets", "update_runs", "charge_audit_budget",
+	}
+	actionFields := new(apiv1.TransactionBody).ProtoReflect().Descriptor().Oneofs().ByName("action")
+	for _, test := range tests {
+		if test.isSuperseded {
+			checkedActions = append(checkedActions, transaction.NewBody(test.delayed).ProtoReflect().WhichOneof(actionFields).Name())
+		}
+	}
+	for index := range actionFields.Fields().Len() {
+		require.Contains(t, checkedActions, actionFields.Fields().Get(index).Name(), "an action needs a change number and a case here, or an exemption")
+	}
+	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			network := statetest.NewNetwork(t, epochLength)
 			network.JoinRelays(2, largeStake)

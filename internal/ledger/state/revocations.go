@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -39,8 +40,21 @@ func (s *State) revokeAccounts(signer identity.PublicKey, request *apiv1.RevokeA
 	}
 	slices.Reverse(inForce)
 	owner.Revocations, owner.Services.AccountSecret = inForce, slices.Clone(request.AccountSecret)
+	if s.rules.version >= 5 && len(owner.changeNumbers.Revocations) == 0 {
+		owner.changeNumbers.Revocations = make([]uint64, math.MaxUint8+1)
+	}
 	s.markSponsorChanged(owner)
 	return nil
+}
+
+// appendRevocationChangeNumbers appends the change number of each account of request, which need not be valid.
+func (o *sponsor) appendRevocationChangeNumbers(numbers []*uint64, request *apiv1.RevokeAccounts) []*uint64 {
+	for _, revoked := range request.GetRevocations() {
+		if hash := revoked.GetAccountHash(); len(hash) > 0 && int(hash[0]) < len(o.changeNumbers.Revocations) {
+			numbers = append(numbers, &o.changeNumbers.Revocations[hash[0]])
+		}
+	}
+	return numbers
 }
 
 func validateRevocations(request *apiv1.RevokeAccounts) error {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -83,6 +84,9 @@ func GenerateSecret(path string) error {
 	return durable.CreateFile(path, fmt.Appendf(nil, "%x\n", secret))
 }
 
+// byteOrderMarks are those of UTF-8 and UTF-16. Another program that reads the same secret may keep a mark or drop it, so neither reading is safe.
+var byteOrderMarks = []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"}
+
 // LoadSecret returns the file's content without surrounding white space. It refuses a file that is open to users outside its group.
 func LoadSecret(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -102,6 +106,8 @@ func LoadSecret(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is larger than %d bytes, so it is no key or secret", path, maxFileSize)
 	case info.Mode().Perm()&forbiddenPermissions != 0:
 		return nil, fmt.Errorf("%s has mode %#o, which gives other users access; run chmod 600 on it, or set defaultMode: 0440 on a Kubernetes secret", path, info.Mode().Perm())
+	case slices.ContainsFunc(byteOrderMarks, func(mark string) bool { return bytes.HasPrefix(content, []byte(mark)) }):
+		return nil, fmt.Errorf("%s starts with a byte order mark; save it as UTF-8 without one", path)
 	}
 	return bytes.TrimSpace(content), nil
 }

@@ -69,3 +69,12 @@ func FuzzDecodeKey(f *testing.F) {
 	f.Add(content)
 	f.Fuzz(func(_ *testing.T, content []byte) { _, _ = decodeKey(content) })
 }
+
+func TestSecretWithAByteOrderMarkIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	for _, content := range []string{"\xef\xbb\xbfab\r\n", "\xff\xfea\x00b\x00", "\xfe\xff\x00a\x00b"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := LoadSecret(path)
+		require.ErrorContains(t, err, "byte order mark")
+	}
+}

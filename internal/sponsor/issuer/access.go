@@ -81,6 +81,9 @@ func (c *encodedClaims) UnmarshalJSON(encoded []byte) error {
 
 // NewToken returns the HS256 token that a login system would issue.
 func NewToken(secret []byte, claims Claims) (string, error) {
+	if err := checkTokenSecret(secret); err != nil {
+		return "", err
+	}
 	encoded := encodedClaims{Streams: claims.Streams, WithholdingLimit: claims.WithholdingLimit, RegisteredClaims: jwt.RegisteredClaims{
 		Subject: claims.Subject, Issuer: claims.Issuer, ExpiresAt: jwt.NewNumericDate(claims.Expiry),
 	}}
@@ -93,10 +96,17 @@ func NewToken(secret []byte, claims Claims) (string, error) {
 // ErrInvalidSetting reports a Config that no restart can make work.
 var ErrInvalidSetting = errors.New("invalid setting")
 
+func checkTokenSecret(secret []byte) error {
+	if len(secret) < MinTokenSecretSize {
+		return fmt.Errorf("%w: token secret has %d bytes, expected at least %d", ErrInvalidSetting, len(secret), MinTokenSecretSize)
+	}
+	return nil
+}
+
 func (a Access) validate() error {
 	for _, secret := range a.TokenSecrets {
-		if len(secret) < MinTokenSecretSize {
-			return fmt.Errorf("%w: token secret has %d bytes, expected at least %d", ErrInvalidSetting, len(secret), MinTokenSecretSize)
+		if err := checkTokenSecret(secret); err != nil {
+			return err
 		}
 	}
 	if a.TokenKeys != nil && (a.TokenIssuer == "" || a.TokenAudience == "") {

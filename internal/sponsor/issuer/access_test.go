@@ -132,3 +132,10 @@ func FuzzAuthorizeStream(f *testing.F) {
 		}
 	})
 }
+
+func TestShortSecretSignsNoToken(t *testing.T) {
+	for _, size := range []int{0, MinTokenSecretSize - 1} {
+		_, err := NewToken(make([]byte, size), Claims{Subject: "alice"})
+		require.ErrorContains(t, err, "expected at least 32")
+	}
+}

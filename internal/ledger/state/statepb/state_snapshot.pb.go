@@ -488,8 +488,10 @@ type SponsorChangeNumbers struct {
 	// Rules 4. The last closure of a stream that has left the live state. Any name may have been that stream's.
 	RemovedClosure uint64 `protobuf:"varint,100,opt,name=removed_closure,json=removedClosure,proto3" json:"removed_closure,omitempty"`
 	Budget         uint64 `protobuf:"varint,101,opt,name=budget,proto3" json:"budget,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rules 5. By the first byte of the account_hash, so that a lifted revocation needs no record. Empty before the first one.
+	Revocations   []uint64 `protobuf:"varint,120,rep,packed,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SponsorChangeNumbers) Reset() {
@@ -548,6 +550,13 @@ func (x *SponsorChangeNumbers) GetBudget() uint64 {
 		return x.Budget
 	}
 	return 0
+}
+
+func (x *SponsorChangeNumbers) GetRevocations() []uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Interruption is a late round or an election, which may have lost keepalives from start_ms on.
@@ -3007,12 +3016,13 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0fMemberSightings\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\freport_count\x18\x02 \x01(\rR\vreportCount\x12-\n" +
-	"\x12unconfirmed_bitmap\x18\x03 \x01(\fR\x11unconfirmedBitmap\"\x91\x01\n" +
+	"\x12unconfirmed_bitmap\x18\x03 \x01(\fR\x11unconfirmedBitmap\"\xb3\x01\n" +
 	"\x14SponsorChangeNumbers\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\x04R\tadmission\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\x04R\bservices\x12'\n" +
 	"\x0fremoved_closure\x18d \x01(\x04R\x0eremovedClosure\x12\x16\n" +
-	"\x06budget\x18e \x01(\x04R\x06budget\"?\n" +
+	"\x06budget\x18e \x01(\x04R\x06budget\x12 \n" +
+	"\vrevocations\x18x \x03(\x04R\vrevocations\"?\n" +
 	"\fInterruption\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"h\n" +

@@ -185,6 +185,11 @@ func (m *SponsorChangeNumbers) CloneVT() *SponsorChangeNumbers {
 	r.Services = m.Services
 	r.RemovedClosure = m.RemovedClosure
 	r.Budget = m.Budget
+	if rhs := m.Revocations; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Revocations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1375,6 +1380,15 @@ func (this *SponsorChangeNumbers) EqualVT(that *SponsorChangeNumbers) bool {
 	}
 	if this.Budget != that.Budget {
 		return false
+	}
+	if len(this.Revocations) != len(that.Revocations) {
+		return false
+	}
+	for i, vx := range this.Revocations {
+		vy := that.Revocations[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3332,6 +3346,28 @@ func (m *SponsorChangeNumbers) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Revocations) > 0 {
+		var pksize2 int
+		for _, num := range m.Revocations {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Revocations {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Budget != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Budget))
@@ -5932,6 +5968,13 @@ func (m *SponsorChangeNumbers) SizeVT() (n int) {
 	if m.Budget != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Budget))
 	}
+	if len(m.Revocations) > 0 {
+		l = 0
+		for _, e := range m.Revocations {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8172,6 +8215,82 @@ func (m *SponsorChangeNumbers) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 120:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Revocations = append(m.Revocations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Revocations) == 0 {
+					m.Revocations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Revocations = append(m.Revocations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
 			}
 		default:
 			iNdEx = preIndex
