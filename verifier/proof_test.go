@@ -65,7 +65,7 @@ func runProvenWorkload(t *testing.T, rulesVersion uint32) *provenHistory {
 }
 
 func (h *provenHistory) newBuilder() *proof.Builder {
-	return proof.NewBuilder(h.genesis, h.store, h.sessions)
+	return proof.NewBuilder(h.genesis, h.store, h.sessions, proof.KeyCache{})
 }
 
 func (h *provenHistory) provePayment(relayID uint32) *apiv1.Proof {
@@ -216,6 +216,51 @@ func TestKeyChainCrossesTheReplacementOfEveryFounder(t *testing.T) {
 	partial.Links[3].RecordedDeals = partial.Links[3].RecordedDeals[:1]
 	_, err = proof.VerifyKeyChain(partial)
 	require.ErrorContains(t, err, "is not one of the 1 deals")
+}
+
+// recentHistory refuses the records before firstIndex, as a node does without its cold directory.
+type recentHistory struct {
+	*historystore.Store
+	firstIndex uint64
+}
+
+func (h recentHistory) ScanRecords(startIndex, endIndex uint64, visit func(uint64, []byte) error) error {
+	if startIndex < h.firstIndex {
+		return historystore.ErrUnreadable
+	}
+	return h.Store.ScanRecords(startIndex, endIndex, visit)
+}
+
+func TestCachedKeyChainNeedsNoOldRecord(t *testing.T) {
+	t.Parallel()
+	b := replaceFounders(t)
+	expected, err := b.proveLastRound()
+	require.NoError(t, err)
+	cache, err := proof.NewKeyCache(expected)
+	require.NoError(t, err)
+	firstIndex := b.GetRecordCount()
+	for range 3 {
+		b.runRound(5, 6)
+	}
+	h := b.storeHistory()
+	builder := proof.NewBuilder(h.genesis, recentHistory{h.store, firstIndex}, h.sessions, cache)
+	_, err = builder.ProveRound(b.GetCheckpoint().Round, b.GetCheckpoint().RecordCount-1)
+	require.NoError(t, err)
+	require.True(t, expected.EqualVT(builder.GetKeyChain()))
+}
+
+func TestEveryRoundAfterALongOutageHasAProof(t *testing.T) {
+	t.Parallel()
+	b := startHistory(t, 4)
+	require.NoError(t, b.applyEntry(b.signAsAdmin(&apiv1.LaunchNetwork{LaunchTimeMs: int64(b.GetView().Time) + roundMs})))
+	outageEndMs := int64(b.GetView().Time) + 20*b.GetState().GetParameters().EpochMs
+	roundCount := 0
+	for ; int64(b.GetView().Time) < outageEndMs; roundCount++ {
+		b.runRoundWithSigner(outageEndMs-int64(b.GetView().Time), b.newThresholdSigner(b.GetBeaconState().Active, 1, 2))
+		_, err := b.proveLastRound()
+		require.NoError(t, err)
+	}
+	require.Greater(t, roundCount, 1, "a seal has stopped before its own time")
 }
 
 func TestKeyThatOneMemberGaveItselfHasNoChain(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,7 @@ type Archive struct {
 	// failures receives the first storage error outside Run's own calls.
 	failures  chan error
 	isDamaged atomic.Bool
+	files     *readMonitoringFS
 	// fatal ends with the error after which Pebble cannot continue. The goroutine that met it stays blocked.
 	fatal       context.Context
 	reportFatal context.CancelCauseFunc
@@ -79,12 +81,20 @@ type Archive struct {
 // span is the records from start up to but excluding end.
 type span struct{ start, end uint64 }
 
-// Open opens the archive, or replaces it with an empty one when it is unusable.
+// Open opens the archive, or replaces it with an empty one when it is damaged or outdated.
 func Open(config Config) (*Archive, error) {
 	archive := &Archive{config: config, failures: make(chan error, 1), advanced: make(chan struct{}), queued: make(chan struct{}, 1)}
 	archive.cachedBooks = map[Book]*bookWriter{}
 	archive.fatal, archive.reportFatal = context.WithCancelCause(context.Background())
-	if err := archive.callPebble(archive.openDatabase); archive.fatal.Err() != nil {
+	archive.files = &readMonitoringFS{FS: config.FS, reportFailure: archive.reportFailure}
+	err := archive.repeatFailedRead()
+	isReadFailedAgain := err != nil
+	if !isReadFailedAgain {
+		err = archive.callPebble(archive.openDatabase)
+	}
+	if failed := archive.files.failed.Load(); failed != nil && err != nil {
+		return nil, errors.Join(fmt.Errorf("archive in %s: %w", config.Directory, err), archive.saveFailedRead(failed))
+	} else if archive.fatal.Err() != nil || !isReadFailedAgain && errors.Is(err, syscall.EIO) {
 		return nil, err
 	} else if err != nil {
 		config.Logger.Warn("rebuilding the archive from the history", "directory", config.Directory, "cause", err)
@@ -122,7 +132,7 @@ func (a *Archive) callPebble(call func() error) error {
 
 func (a *Archive) openDatabase() (err error) {
 	a.database, err = pebble.Open(a.config.Directory, &pebble.Options{
-		FS:                 &damageReportingFS{a.config.FS, a.reportDamage},
+		FS:                 a.files,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatNewest,
 		MemTableSize:       memTableBytes,
@@ -146,7 +156,9 @@ func (a *Archive) openDatabase() (err error) {
 // Close closes the archive after Run has returned. It removes a damaged archive, which the next start rebuilds.
 func (a *Archive) Close() error {
 	err := a.callPebble(a.database.Close)
-	if a.isDamaged.Load() {
+	if failed := a.files.failed.Load(); failed != nil {
+		err = errors.Join(err, a.saveFailedRead(failed))
+	} else if a.isDamaged.Load() {
 		err = errors.Join(err, a.config.FS.RemoveAll(a.config.Directory))
 	}
 	return err

@@ -59,14 +59,23 @@ func (a *Archive) indexPending(ctx context.Context) error {
 	a.pending = nil
 	a.mutex.Unlock()
 	if needsMatch {
-		if isKept, err := a.matchHistory(); err != nil {
+		var isKept bool
+		if err := repeatUntilReadable(ctx, func() (err error) {
+			isKept, err = a.matchHistory()
+			return err
+		}); err != nil {
 			return err
 		} else if !isKept {
 			spans = []span{{end: targetCount}}
 		}
 	}
+	return repeatUntilReadable(ctx, func() error { return a.indexSpans(ctx, spans) })
+}
+
+// repeatUntilReadable calls read until the history has the records and hashes that it needs.
+func repeatUntilReadable(ctx context.Context, read func() error) error {
 	for {
-		err := a.indexSpans(ctx, spans)
+		err := read()
 		if !errors.Is(err, historystore.ErrOutOfRange) && !errors.Is(err, historystore.ErrAwaitsRepair) {
 			return err
 		}
@@ -76,10 +85,13 @@ func (a *Archive) indexPending(ctx context.Context) error {
 	}
 }
 
-// matchHistory empties the archive unless it indexes a prefix of the history.
+// matchHistory empties the archive if the history is shorter or has another root. A failed read shows neither.
 func (a *Archive) matchHistory() (isKept bool, err error) {
 	current := a.getProgress()
 	rootHash, err := a.config.History.GetRootHash(current.RecordCount)
+	if err != nil && !errors.Is(err, historystore.ErrOutOfRange) {
+		return false, err
+	}
 	if isKept = err == nil && rootHash == current.RootHash; !isKept {
 		a.config.Logger.Warn("rebuilding the archive, which does not match the history", "record_count", current.RecordCount)
 		if err := a.database.DeleteRange([]byte{0}, []byte{math.MaxUint8}, pebble.NoSync); err != nil {

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,7 +14,63 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/archive"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
+
+// Each iteration fails another read, and every later one of the same run.
+func TestPassingReadErrorKeepsTheArchive(t *testing.T) {
+	for readIndex := int64(1); ; readIndex++ {
+		directory := copyFixture(t)
+		markerPath := filepath.Join(directory, "original")
+		require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+		var readCount atomic.Int64
+		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead
+			if isRead && readCount.Add(1) >= readIndex {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		opened, err := archive.Open(archive.Config{FS: fileSystem, Directory: directory, History: newHistory(), Logger: slog.New(slog.DiscardHandler)})
+		if err == nil {
+			_ = runUntilCurrent(t, opened, func() error { return checkContent(t, opened) })
+		}
+		opened = openDirectory(t, directory)
+		require.NoError(t, errors.Join(checkContent(t, opened), opened.Close()), "after read %d", readIndex)
+		require.FileExists(t, markerPath, "after read %d", readIndex)
+		if readCount.Load() < readIndex {
+			require.Greater(t, readIndex, int64(1))
+			return
+		}
+	}
+}
+
+// flakyHistory fails its first calls of GetRootHash, and counts its scans.
+type flakyHistory struct {
+	archive.History
+	failureCount, scanCount int
+}
+
+func (h *flakyHistory) GetRootHash(recordCount uint64) (protocol.Hash, error) {
+	if h.failureCount--; h.failureCount >= 0 {
+		return protocol.Hash{}, historystore.ErrAwaitsRepair
+	}
+	return h.History.GetRootHash(recordCount)
+}
+
+func (h *flakyHistory) ScanRecords(startIndex, endIndex uint64, visit func(uint64, []byte) error) error {
+	h.scanCount++
+	return h.History.ScanRecords(startIndex, endIndex, visit)
+}
+
+func TestUnreadableHashKeepsTheArchive(t *testing.T) {
+	source := &flakyHistory{History: newHistory(), failureCount: 2}
+	opened, err := archive.Open(archive.Config{FS: vfs.Default, Directory: copyFixture(t), History: source, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	require.NoError(t, runUntilCurrent(t, opened, func() error { return nil }))
+	require.Zero(t, source.scanCount, "the archive was rebuilt")
+}
 
 // Each iteration makes the block of another read unreadable, until the archive is removed.
 func TestArchiveWithAnUnreadableBlockIsRebuilt(t *testing.T) {

@@ -39,20 +39,25 @@ func (f *appendFile) flush() error {
 	return nil
 }
 
-// writeAt also replaces unreadable blocks. A write of a part of such a block fails, because the kernel reads the rest
-// first, so that rest becomes zeros, which a Scrubber repairs like any damage.
+// writeAt also replaces an unreadable block at the end of data. A write of a part of such a block fails, because the kernel
+// reads the rest first, so that rest becomes zeros. Every caller writes in ascending order from a source that has that rest
+// too. The bytes before offset have no such source, so an unreadable block there is ErrUnreadable.
 func (f *appendFile) writeAt(data []byte, offset int64) error {
 	_, err := f.file.WriteAt(data, offset)
-	if !errors.Is(err, syscall.EIO) {
+	if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrUnreadable) {
 		return err
 	}
 	for _, position := range []int64{offset, offset + int64(len(data)) - 1} {
 		block, blockOffset := make([]byte, DiskBlockBytes), position-position%DiskBlockBytes
-		if _, readErr := f.file.ReadAt(block, blockOffset); errors.Is(readErr, syscall.EIO) {
-			clear(block)
-			if _, err = f.file.WriteAt(block, blockOffset); err != nil {
-				return err
-			}
+		if _, readErr := f.file.ReadAt(block, blockOffset); !errors.Is(readErr, syscall.EIO) {
+			continue
+		} else if blockOffset < offset {
+			return readErr
+		}
+		clear(block)
+		copy(block, data[blockOffset-offset:])
+		if _, err = f.file.WriteAt(block, blockOffset); err != nil {
+			return err
 		}
 	}
 	if err == nil {

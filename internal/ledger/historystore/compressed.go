@@ -38,7 +38,7 @@ func (g blockGeometry) compress(destination io.Writer, content io.Reader) (diges
 	var endOffset uint32
 	for range g.countBlocks() {
 		if _, err := io.ReadFull(io.TeeReader(content, hash), block); err != nil {
-			return "", fmt.Errorf("%w: %w", errUnreadable, err)
+			return "", fmt.Errorf("%w: %w", errNeedsRepair, err)
 		}
 		frame = blockEncoder.EncodeAll(block, frame[:0])
 		if _, err := destination.Write(frame); err != nil {

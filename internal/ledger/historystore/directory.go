@@ -118,12 +118,12 @@ func (d *storeDirectory) setLayoutLocked(next layout) error {
 func (d *storeDirectory) readFile(path string, read func(*io.SectionReader) error) error {
 	file, err := d.fs.Open(path)
 	if err != nil {
-		return err
+		return markUnreadable(err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err == nil {
-		err = read(io.NewSectionReader(file, 0, info.Size()))
+	if err = markUnreadable(err); err == nil {
+		err = read(io.NewSectionReader(markingReader{file}, 0, info.Size()))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

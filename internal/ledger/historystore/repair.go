@@ -64,8 +64,14 @@ func (s *Scrubber) ReceiveRepair(answer *apiv1.RepairMessage) (isUsed bool, err 
 		pass.received = nil
 		return false, nil
 	}
+	if err = s.restoreBytes(&s.store.records, pass.offset, frames); errors.Is(err, ErrUnreadable) {
+		if s.postponeRepair() {
+			s.SkipRecord()
+		}
+		return false, nil
+	}
 	pass.received, pass.isBlocked = nil, false
-	return true, s.restoreBytes(&s.store.records, pass.offset, frames)
+	return true, err
 }
 
 // fitsStoredOffsets reports whether the first of frames, written at the pass's offset, would end at its stored offset.

@@ -50,11 +50,11 @@ func (s *Store) mergeCopy(expected *history.Tree, openCopy func() (io.Reader, er
 	var offset, copyOffset int64
 	for reader := s.newRecordReader(0); merged.GetRecordCount() < expected.GetRecordCount(); {
 		index := merged.GetRecordCount()
-		record, err := history.ReadFrame(reader, index)
-		if err != nil {
+		record, storedErr := history.ReadFrame(reader, index)
+		if storedErr != nil {
 			_, _ = io.CopyN(io.Discard, frames, offset-copyOffset) // history.ReadFrame reports a copy that is too short.
 			if record, err = history.ReadFrame(frames, index); err != nil {
-				return 0, fmt.Errorf("found no intact copy of record %d: %w", index, err)
+				return 0, fmt.Errorf("found no intact copy of record %d: %w; the stored one: %w", index, err, storedErr)
 			}
 			frame := history.AppendFrame(nil, index, record)
 			if err := replace(offset, frame); err != nil {

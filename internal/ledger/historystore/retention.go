@@ -99,7 +99,7 @@ func (s *Store) Compact(ctx context.Context, retention Retention, ledgerTime pro
 	if retention.ColdDirectory != "" {
 		err = errors.Join(err, s.moveOldSegments(ctx, recordCount, ledgerTime.Add(-retention.Period)))
 	}
-	if errors.Is(err, errUnreadable) {
+	if errors.Is(err, errNeedsRepair) {
 		return s.reportDamage(err)
 	}
 	return err

@@ -83,6 +83,11 @@ func (s *Scrubber) Step(maxBytes int64) (isComplete bool, err error) {
 		hashes = nil
 	}
 	err = errors.Join(s.restoreBytes(&store.offsets, int64(firstIndex)*offsetSize, offsets), s.restoreBytes(&store.hashes, getHashesSize(firstIndex), hashes))
+	if errors.Is(err, ErrUnreadable) {
+		if err = nil; !s.postponeRepair() {
+			return false, nil
+		}
+	}
 	if err != nil || pass.checked.GetRecordCount() < pass.target.GetRecordCount() {
 		return false, err
 	}
@@ -92,6 +97,16 @@ func (s *Scrubber) Step(maxBytes int64) (isComplete bool, err error) {
 	}
 	s.hasSkipped = false
 	return true, s.completePass()
+}
+
+// postponeRepair follows a write that needs earlier bytes, which are unreadable. It ends the pass, so that the next one
+// repairs those first. A pass that has skipped a record continues instead, because no peer may have them.
+func (s *Scrubber) postponeRepair() (isPassContinued bool) {
+	_ = s.store.reportDamage(ErrUnreadable)
+	if !s.pass.hasSkipped {
+		s.pass = nil
+	}
+	return s.pass != nil
 }
 
 // SkipRecord continues a pass after the damaged record at which it has stopped, with that record's stored offset and
@@ -156,8 +171,9 @@ func (s *Scrubber) restoreBytes(file *appendFile, offset int64, expected []byte)
 	var err error
 	s.store.mutex.Lock()
 	if s.pass.generation == s.store.generation {
-		s.RepairCount++
-		err = file.writeAt(expected, offset)
+		if err = file.writeAt(expected, offset); err == nil {
+			s.RepairCount++
+		}
 	}
 	s.store.mutex.Unlock()
 	if err = errors.Join(err, file.file.Sync()); err != nil {

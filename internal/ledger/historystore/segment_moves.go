@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// errUnreadable marks a segment that a Scrubber must repair before it can move.
-var errUnreadable = errors.New("segment is unreadable")
+// errNeedsRepair marks a segment that a Scrubber must repair before it can move.
+var errNeedsRepair = errors.New("segment is damaged or unreadable")
 
 // listSegments returns the ascending indexes of the segments, outside the first file, that end by endOffset and match.
 func (f *segmentedFile) listSegments(endOffset int64, matches func(segment) bool) []int64 {
@@ -32,7 +32,8 @@ func (f *segmentedFile) getSegment(index int64) (stored segment, isStored bool) 
 
 // compressSegments compresses the segments that end by endOffset. It empties the first file from its end, so converting
 // an older release's whole history needs one segment of free space.
-func (f *segmentedFile) compressSegments(ctx context.Context, endOffset int64) (err error) {
+func (f *segmentedFile) compressSegments(ctx context.Context, endOffset int64) error {
+	err := f.completePrefixes(endOffset)
 	for _, index := range f.listSegments(endOffset, func(stored segment) bool { return stored.plain != nil }) {
 		if ctx.Err() == nil {
 			err = errors.Join(err, f.compressSegment(index))
@@ -101,7 +102,7 @@ func (f *segmentedFile) moveSegments(ctx context.Context, endOffset int64, keptO
 // moveSegment removes the local file only after it has read the copy back.
 func (f *segmentedFile) moveSegment(index int64) error {
 	local, _ := f.getSegment(index)
-	if local.digest == "" {
+	if local.digest == "" || local.prefix.file != nil {
 		return nil
 	}
 	cold := segment{digest: local.digest, isCold: true}
@@ -109,7 +110,7 @@ func (f *segmentedFile) moveSegment(index int64) error {
 	if err := replaceFile(f.fs, f.getCompressedPath(index, cold), func(writer io.Writer) error {
 		return f.readFile(f.getCompressedPath(index, local), func(file *io.SectionReader) error {
 			if err := verify(file); err != nil {
-				return fmt.Errorf("%w: %w", errUnreadable, err)
+				return fmt.Errorf("%w: %w", errNeedsRepair, err)
 			}
 			_, err := io.Copy(writer, file)
 			return err

@@ -18,11 +18,12 @@ import (
 const (
 	compressedSuffix = ".zst"
 	coldSuffix       = ".cold"
+	prefixSuffix     = ".prefix"
 	// cachedBlockCount holds the blocks of the hashes that proofs of recent records read.
 	cachedBlockCount = 64
 )
 
-var segmentNamePattern = regexp.MustCompile(`^([a-z]+)\.(\d{1,15})(?:\.([0-9a-f]{64})(\.zst|\.cold))?$`)
+var segmentNamePattern = regexp.MustCompile(`^([a-z]+)\.(\d{1,15})(?:\.([0-9a-f]{64})(\.zst|\.cold|\.prefix))?$`)
 
 // segmentedFile is one of a store's three files. Its bytes keep their offsets, and each range of segmentBytes is stored in
 // the first of these forms that exists:
@@ -31,12 +32,16 @@ var segmentNamePattern = regexp.MustCompile(`^([a-z]+)\.(\d{1,15})(?:\.([0-9a-f]
 //	NAME.INDEX.SHA256.zst   compressed, and never modified
 //	NAME.INDEX.SHA256.cold  empty; the compressed file is in the cold directory
 //	NAME                    the first file, at the same offsets; it holds everything until the store has a layout
+//
+// Beside a compressed form, NAME.INDEX.SHA256.prefix holds the start of its plain replacement.
 type segmentedFile struct {
 	*storeDirectory
 	name   string
 	blocks *lru.Cache[blockKey, []byte]
 	// compressingIndex is the segment that is being compressed. A write to it, or none, makes it -1.
 	compressingIndex atomic.Int64
+	// writeMutex serializes the writes and the changes of prefix files. It precedes mutex.
+	writeMutex sync.Mutex
 
 	// mutex guards the fields below. Its read lock covers each use of a plain file, and no use of a compressed one.
 	mutex sync.RWMutex
@@ -52,6 +57,8 @@ type segment struct {
 	plain  vfs.File
 	digest string
 	isCold bool
+	// prefix has no file unless a compressed segment is being replaced.
+	prefix segmentPrefix
 }
 
 type blockKey struct {
@@ -69,11 +76,17 @@ func openSegmentedFile(directory *storeDirectory, name string, fileNames []strin
 	}
 	err = f.setSegmentBytes(directory.getLayout().SegmentBytes)
 	// A crash between two steps leaves two forms of a segment.
-	for _, suffix := range []string{"", compressedSuffix, coldSuffix} {
+	for _, suffix := range []string{"", compressedSuffix, coldSuffix, prefixSuffix} {
 		for _, fileName := range fileNames {
 			if match := segmentNamePattern.FindStringSubmatch(fileName); err == nil && match != nil && match[1] == name && match[4] == suffix {
 				index, _ := strconv.ParseInt(match[2], 10, 64) // The pattern admits only valid numbers.
-				err = f.addStoredSegment(index, segment{digest: match[3], isCold: suffix == coldSuffix})
+				if suffix != prefixSuffix {
+					err = f.addStoredSegment(index, segment{digest: match[3], isCold: suffix == coldSuffix})
+				} else if f.segments[index].digest == match[3] {
+					err = f.openPrefixLocked(index)
+				} else {
+					err = f.fs.Remove(f.getPath(fileName))
+				}
 			}
 		}
 	}
@@ -159,7 +172,10 @@ func (f *segmentedFile) readExtent(data []byte, offset int64) (count int, err er
 		found := f.locateLocked(data, offset)
 		if found.plain != nil {
 			defer f.mutex.RUnlock()
-			return found.plain.ReadAt(found.data, found.offset)
+			return markingReader{found.plain}.ReadAt(found.data, found.offset)
+		} else if prefix := found.prefix; found.offset < prefix.size {
+			defer f.mutex.RUnlock()
+			return markingReader{prefix.file}.ReadAt(found.data[:min(int64(len(found.data)), prefix.size-found.offset)], found.offset)
 		}
 		f.mutex.RUnlock()
 		if found.digest == "" {
@@ -180,6 +196,9 @@ func (f *segmentedFile) getBlock(index int64, compressed segment, blockIndex int
 	if block, isCached := f.blocks.Get(key); isCached {
 		return block, nil
 	}
+	if compressed.isCold && f.getLayout().ColdDirectory == "" {
+		return nil, fmt.Errorf("segment %d of %s is in a cold directory, and no layout file names that", index, f.name)
+	}
 	err := f.readFile(f.getCompressedPath(index, compressed), func(file *io.SectionReader) (err error) {
 		block, err = f.readBlock(file, blockIndex)
 		return err
@@ -198,8 +217,9 @@ func (f *segmentedFile) getCompressedPath(index int64, compressed segment) strin
 	return f.getPath(name)
 }
 
-// WriteAt is not concurrent with itself.
 func (f *segmentedFile) WriteAt(data []byte, offset int64) (totalCount int, err error) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
 	for totalCount < len(data) && err == nil {
 		var count int
 		count, err = f.writeExtent(data[totalCount:], offset+int64(totalCount))
@@ -218,27 +238,23 @@ func (f *segmentedFile) writeExtent(data []byte, offset int64) (int, error) {
 		return found.plain.WriteAt(found.data, found.offset)
 	}
 	f.mutex.RUnlock()
+	if found.digest == "" {
+		return 0, f.createPlainSegment(found.index)
+	}
 	// A node that starts from its snapshot writes its last records again.
 	stored := make([]byte, len(found.data))
 	if _, err := f.ReadAt(stored, offset); err == nil && bytes.Equal(stored, found.data) {
 		return len(stored), nil
 	}
-	return 0, f.createPlainSegment(found.index, found.segment)
+	if err := f.writePrefix(found); err != nil {
+		return 0, err
+	}
+	return len(found.data), nil
 }
 
-// createPlainSegment expands compressed, unless it is zero. An unreadable block becomes zeros, which a Scrubber repairs.
-// A file in the cold directory is never removed.
-func (f *segmentedFile) createPlainSegment(index int64, compressed segment) error {
+func (f *segmentedFile) createPlainSegment(index int64) error {
 	path := f.getPath(f.formatName(index, segment{}))
-	err := replaceFile(f.fs, path, func(writer io.Writer) (err error) {
-		for blockIndex := int64(0); compressed.digest != "" && blockIndex < f.countBlocks() && err == nil; blockIndex++ {
-			block := make([]byte, f.getBlockBytes())
-			_, _ = f.ReadAt(block, index*f.segmentBytes+blockIndex*f.getBlockBytes())
-			_, err = writer.Write(block)
-		}
-		return err
-	})
-	if err != nil {
+	if err := WriteFile(f.fs, path, nil); err != nil {
 		return err
 	}
 	plain, err := f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -273,6 +289,8 @@ func (f *segmentedFile) visitPlainFiles(visit func(vfs.File) error) error {
 	for _, stored := range f.segments {
 		if stored.plain != nil {
 			err = errors.Join(err, visit(stored.plain))
+		} else if stored.prefix.file != nil {
+			err = errors.Join(err, visit(stored.prefix.file))
 		}
 	}
 	return err

@@ -141,22 +141,27 @@ func (s *Store) Sync() error {
 }
 
 // Rewind sets the store's length to that of expected, whose records an earlier Sync made durable.
-// It returns ErrCorrupt when their end is missing or differs. Any other damage is left to a Scrubber.
+// It returns ErrCorrupt when their end is missing or differs, and ErrUnreadable when it cannot tell. Any other damage is left
+// to a Scrubber.
 func (s *Store) Rewind(expected *history.Tree) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.rewindLocked(expected); err != nil {
+	if err := s.flushLocked(); err != nil {
+		return err
+	}
+	if err := s.rewindLocked(expected); errors.Is(err, ErrUnreadable) {
+		return err
+	} else if err != nil {
 		s.failure = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return s.failure
 }
 
 func (s *Store) rewindLocked(expected *history.Tree) error {
-	if err := s.flushLocked(); err != nil {
+	if _, err := s.directory.fs.Stat(s.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	if _, err := s.directory.fs.Stat(s.getMarkerPath()); err != nil {
-		return err
+	} else if err != nil {
+		return markUnreadable(err)
 	}
 	endOffset, err := s.findEndOffset(expected)
 	if err != nil {

@@ -111,14 +111,16 @@ func (s *Store) scanIntactRecords(startIndex, endIndex uint64, visit func(index 
 }
 
 // ScanSurplusRecords calls visit for each intact record that an earlier run left beyond the store's length, until it
-// returns false. visit may append that same record.
-func (s *Store) ScanSurplusRecords(visit func(record []byte) bool) {
+// returns false. visit may append that same record. Damage ends those records, so the only error is ErrUnreadable.
+func (s *Store) ScanSurplusRecords(visit func(record []byte) bool) error {
 	s.mutex.Lock()
 	index, reader := s.tree.GetRecordCount(), s.newRecordReader(s.records.getSize())
 	s.mutex.Unlock()
 	for ; ; index++ {
-		if record, err := history.ReadFrame(reader, index); err != nil || !visit(record) {
-			return
+		if record, err := history.ReadFrame(reader, index); errors.Is(err, ErrUnreadable) {
+			return fmt.Errorf("record %d: %w", index, err)
+		} else if err != nil || !visit(record) {
+			return nil //nolint:nilerr // A crash may leave any tail.
 		}
 	}
 }

@@ -38,12 +38,19 @@ func getHead(tree *history.Tree) *replica.Head {
 // HasPrefix implements replica.StateMachine.
 func (m *Machine) HasPrefix(head *replica.Head) (bool, error) {
 	rootHash, err := m.store.GetRootHash(head.RecordCount)
-	return bytes.Equal(rootHash[:], head.RootHash), err
+	return bytes.Equal(rootHash[:], head.RootHash), markAwaitingRepair(err)
 }
 
 // WriteRecords implements replica.StateMachine.
 func (m *Machine) WriteRecords(writer io.Writer, startIndex, endIndex uint64) error {
-	return m.store.WriteRecords(writer, startIndex, endIndex)
+	return markAwaitingRepair(m.store.WriteRecords(writer, startIndex, endIndex))
+}
+
+func markAwaitingRepair(err error) error {
+	if errors.Is(err, historystore.ErrAwaitsRepair) {
+		return fmt.Errorf("%w: %w", replica.ErrMissingRecords, err)
+	}
+	return err
 }
 
 // catchUp implements replica.CatchUp. It replays a peer's records on a copy of the machine, and stores them after the

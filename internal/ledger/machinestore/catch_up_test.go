@@ -147,7 +147,7 @@ func TestCatchUpStoresNoForgedRecord(t *testing.T) {
 			require.ErrorIs(t, err, replica.ErrBadTransfer)
 			require.ErrorContains(t, err, expectedText)
 			require.NoError(t, catchUp.Close())
-			receiver.GetHistory().ScanSurplusRecords(func([]byte) bool {
+			_ = receiver.GetHistory().ScanSurplusRecords(func([]byte) bool {
 				t.Error("a record of the refused transfer is stored")
 				return false
 			})
@@ -239,7 +239,7 @@ func signState(t *testing.T, ledger *machinetest.Ledger, signer identity.Private
 	require.NoError(t, err)
 	body, _ := summary.MarshalVT()
 	signed.Attestations = append(signed.Attestations, attestation.Sign(signer, 1, atSeal.GetAttestationScope(), proof.StateKind, body))
-	builder := proof.NewBuilder(ledger.Genesis, ledger.GetHistory(), [][]uint64{{0}})
+	builder := proof.NewBuilder(ledger.Genesis, ledger.GetHistory(), [][]uint64{{0}}, proof.KeyCache{})
 	_, err = builder.ProveRound(summary.Round, summary.RecordCount-1)
 	require.NoError(t, err)
 	signed.KeyChain = builder.GetKeyChain()

@@ -81,16 +81,17 @@ func (m *Machine) replayDeferredFees(restored *machine.Machine) ([]*apiv1.Moveme
 		return nil, fmt.Errorf("root of %d records is %v, the snapshot has %v", replayed.GetRecordCount(), replayed.GetRootHash(), restored.GetRootHash())
 	}
 	fees := replayed.GetState().GetDeferredFees()
-	return fees[min(m.countSignedOmissions(replayed), len(fees)):], nil
+	omittedCount, err := m.countSignedOmissions(replayed)
+	return fees[min(omittedCount, len(fees)):], err
 }
 
 // countSignedOmissions continues replayed with the records that an earlier run left after the snapshot. If a majority once
 // restarted from that snapshot, it signed them without the deferred fees. A start that failed wrote the same records, but
 // no signature covers them.
-func (m *Machine) countSignedOmissions(replayed *machine.Machine) (signedCount int) {
+func (m *Machine) countSignedOmissions(replayed *machine.Machine) (signedCount int, _ error) {
 	var omittedCount int
 	var listedRecordCount uint64
-	m.store.ScanSurplusRecords(func(record []byte) bool {
+	err := m.store.ScanSurplusRecords(func(record []byte) bool {
 		applied, err := applyRecord(replayed, record)
 		if err != nil {
 			return false
@@ -107,7 +108,7 @@ func (m *Machine) countSignedOmissions(replayed *machine.Machine) (signedCount i
 		}
 		return false
 	})
-	return signedCount
+	return signedCount, err
 }
 
 // applyRecord applies the entry of an encoded HistoryRecord, and requires the same record as the result.

@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
@@ -228,7 +229,7 @@ func (s snapshot) Save(writer io.Writer) error {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
 	if s.scope == replica.ScopeFull {
-		return s.store.WriteRecords(writer, 0, s.state.Header.RecordCount)
+		return markAwaitingRepair(s.store.WriteRecords(writer, 0, s.state.Header.RecordCount))
 	}
 	return s.store.Sync()
 }
@@ -246,15 +247,15 @@ func (m *Machine) Restore(input io.Reader) error {
 		compact := func() { m.config.compactReceived(m.store, restored) }
 		err = m.store.ReplaceRecords(&compactingReader{source: reader, compact: compact, intervalBytes: m.config.Retention.GetSegmentBytes()}, restored.GetTree())
 	} else if errors.Is(err, io.EOF) {
-		if err = m.store.Rewind(restored.GetTree()); err != nil {
-			err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)
-		}
+		err = m.store.Rewind(restored.GetTree())
 	}
 	if err == nil {
 		err = m.recoverDeferredFees(restored)
 	}
-	if errors.Is(err, historystore.ErrAwaitsRepair) {
-		// No scrubber repairs a record before the state is restored.
+	// No scrubber repairs a record before the state is restored.
+	if errors.Is(err, historystore.ErrUnreadable) {
+		err = fmt.Errorf("%w: %w", storage.ErrUnreadable, err)
+	} else if errors.Is(err, historystore.ErrCorrupt) || errors.Is(err, historystore.ErrAwaitsRepair) {
 		err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)
 	}
 	if err == nil {

@@ -2,11 +2,14 @@ package machinestore_test
 
 import (
 	"bytes"
+	"io"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -135,4 +138,24 @@ func TestLargeBatchIgnoresExactlyItsForgedTransactions(t *testing.T) {
 		require.Equal(t, index%3 == 2, applied.GetFault() != nil, index)
 		require.Equal(t, index%3 != 2, bytes.Contains(applied.Record, commands[index]), index)
 	}
+}
+
+func TestLocalSnapshotWithAnUnreadableHistoryIsNotCorrupt(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	ledger := runLedger(t, fileSystem)
+	saved := saveSnapshot(t, ledger, replica.ScopeLocal).Bytes()
+	isFailing := true
+	restarted := openMachine(t, ledger.Genesis, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	err := restarted.Restore(bytes.NewReader(saved))
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, replica.ErrCorruptState)
+	isFailing = false
+	require.NoError(t, restarted.Restore(bytes.NewReader(saved)))
+	isFailing = true
+	require.ErrorIs(t, restarted.WriteRecords(io.Discard, 0, 1), replica.ErrMissingRecords)
 }

@@ -19,7 +19,8 @@ const maxRecordedEntries = 1 << 20
 
 func readRecordedEntries(store *historystore.Store) recordedEntries {
 	entries := recordedEntries{}
-	store.ScanSurplusRecords(func(encoded []byte) bool {
+	// An entry whose record is unreadable gets the checks of a new one. A node must be able to refill a lost cold directory.
+	_ = store.ScanSurplusRecords(func(encoded []byte) bool {
 		record := new(apiv1.HistoryRecord)
 		if record.UnmarshalVT(encoded) != nil {
 			return false

@@ -2,6 +2,7 @@ package machinestore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -20,10 +21,12 @@ func (m *Machine) Salvage(store *storage.Store, logger *slog.Logger, backup io.W
 	}
 	// The node has applied the records that it wrote to the history, so they are committed.
 	written := m.machine.GetTree().Clone()
-	m.store.ScanSurplusRecords(func(record []byte) bool {
+	if err := m.store.ScanSurplusRecords(func(record []byte) bool {
 		written.Append(record)
 		return true
-	})
+	}); err != nil {
+		return fmt.Errorf("%w; if that file is lost for good, delete its .cold file in the history directory to salvage the records before it", err)
+	}
 	if err := applier.ReplayLog(stored, stored.HardState.Commit); err != nil {
 		return err
 	}
@@ -34,11 +37,11 @@ func (m *Machine) Salvage(store *storage.Store, logger *slog.Logger, backup io.W
 		return err
 	}
 	loggedRecordCount := m.machine.GetRecordCount()
-	m.store.ScanSurplusRecords(func(record []byte) bool {
+	scanErr := m.store.ScanSurplusRecords(func(record []byte) bool {
 		err = m.replayRecord(record)
 		return err == nil
 	})
-	if err = errors.Join(err, m.Verify()); err != nil {
+	if err = errors.Join(err, scanErr, m.Verify()); err != nil {
 		return err
 	}
 	// It is no error, because one lying member could then keep every directory from being salvaged.

@@ -51,13 +51,24 @@ func (s *service) runCompaction(ctx context.Context) {
 	isFailing := newGauge("compaction_failing", "1 while segments of the history cannot be compressed, or moved to the cold directory.")
 	availableBytes := newGauge("disk_available_bytes", "Free space of the data directory's file system.")
 	totalBytes := newGauge("disk_total_bytes", "Size of the data directory's file system.")
+	var snapshotTime protocol.Timestamp
 	for ; ctx.Err() == nil; _ = retry.Sleep(ctx, s.config.getEpochLength()/compactionsPerEpoch) {
 		if usage, err := s.config.FS.GetDiskUsage(s.config.DataDirectory); err == nil {
 			availableBytes.Set(float64(usage.AvailBytes))
 			totalBytes.Set(float64(usage.TotalBytes))
 		}
 		if status := s.ledger.summary.Load().status; status.RulesVersion >= machinestore.SegmentRulesVersion {
-			err := s.ledger.GetHistory().Compact(ctx, s.config.Retention, protocol.Timestamp(status.TimeMs))
+			now, retention := protocol.Timestamp(status.TimeMs), s.config.Retention
+			// A start reads the last record of its snapshot, which therefore must not move to the cold directory.
+			if retention.Period > 0 && snapshotTime < now.Add(-retention.Period) {
+				if snapshotTime = now; s.replica.SaveSnapshot(ctx) != nil {
+					return
+				}
+			}
+			if retention.Period > 0 {
+				s.cacheCurrentKey(ctx)
+			}
+			err := s.ledger.GetHistory().Compact(ctx, retention, now)
 			if isFailing.Set(convertBool(err != nil)); err != nil {
 				s.config.Logger.Error("cannot compact the history", "error", err)
 			}

@@ -29,6 +29,7 @@ type service struct {
 	replica   *replica.Replica
 	rounds    *roundRunner
 	faults    *faultRegister
+	keys      *keyCacheFile
 	quorum    *quorumMonitor
 	presence  *presenceCollector
 	submitter *submitter

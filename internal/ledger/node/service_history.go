@@ -17,8 +17,12 @@ import (
 // maxCasesPerPage keeps a page near 2 MB: a case with two juries' votes takes several kilobytes.
 const maxCasesPerPage = 500
 
-// waitForArchive returns once the archive includes everything that the local state does.
+// waitForArchive returns once the archive includes everything that any node acknowledged before the call. Without the barrier,
+// the archive would take a history that is still being replayed for another one.
 func (s *service) waitForArchive(ctx context.Context) error {
+	if err := s.passBarrier(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	s.ledger.read(func(*state.State) {}) // An Apply in progress enqueues its events before it unlocks.
@@ -30,9 +34,6 @@ func (s *service) waitForArchive(ctx context.Context) error {
 
 // queryArchive answers a linearizable query of the history.
 func queryArchive[Response any](ctx context.Context, s *service, query func(*archive.Archive) (*Response, error)) (*Response, error) {
-	if err := s.passBarrier(ctx); err != nil {
-		return nil, err
-	}
 	if err := s.waitForArchive(ctx); err != nil {
 		return nil, err
 	}

@@ -62,9 +62,10 @@ func (s *service) runProofBuilder(build func(*proof.Builder) error) (*apiv1.KeyC
 	if err != nil {
 		return nil, err
 	}
-	builder := proof.NewBuilder(s.config.Genesis, s.ledger.GetHistory(), sessions)
+	builder := proof.NewBuilder(s.config.Genesis, s.ledger.GetHistory(), sessions, s.keys.getCache())
 	if err = build(builder); errors.Is(err, proof.ErrUnprovable) {
 		err = newError(connect.CodeFailedPrecondition, "%w; verify a whole export instead", err)
 	}
+	s.keys.addKeys(builder.GetUsedKeys())
 	return builder.GetKeyChain(), err
 }

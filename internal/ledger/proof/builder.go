@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sort"
 
@@ -34,25 +33,22 @@ type Builder struct {
 	history History
 	// sessions has the record indexes of each key generation's deals, oldest first.
 	sessions [][]uint64
-	// links are those that the proof needs so far, by the index of their session.
-	links map[int]*apiv1.KeyLink
+	// used has the links that the proof needs so far.
+	cached, used KeyCache
 }
 
 // NewBuilder takes the record indexes of the deals of each session of key generation, oldest first.
-func NewBuilder(initial *apiv1.Genesis, source History, sessions [][]uint64) *Builder {
+func NewBuilder(initial *apiv1.Genesis, source History, sessions [][]uint64, cached KeyCache) *Builder {
 	return &Builder{
-		genesis: initial, scheme: beacon.NewScheme(genesis.GetNetworkID(initial), nil), history: source, sessions: sessions, links: map[int]*apiv1.KeyLink{},
+		genesis: initial, scheme: beacon.NewScheme(genesis.GetNetworkID(initial), nil), history: source, sessions: sessions, cached: cached,
 	}
 }
 
 // GetKeyChain covers every round that the builder has used.
-func (b *Builder) GetKeyChain() *apiv1.KeyChain {
-	chain := &apiv1.KeyChain{Genesis: b.genesis}
-	for _, index := range slices.Sorted(maps.Keys(b.links)) {
-		chain.Links = append(chain.Links, b.links[index])
-	}
-	return chain
-}
+func (b *Builder) GetKeyChain() *apiv1.KeyChain { return b.used.GetKeyChain(b.genesis) }
+
+// GetUsedKeys returns the links of GetKeyChain.
+func (b *Builder) GetUsedKeys() KeyCache { return b.used }
 
 // ProvePayment returns nil if the settlement at recordIndex has no payment for the relay.
 func (b *Builder) ProvePayment(recordIndex, epoch uint64, relayID uint32) (*apiv1.PaymentProof, error) {
@@ -162,6 +158,27 @@ func (b *Builder) proveNextRound(startIndex uint64, sessionCount int) (*apiv1.Le
 	}
 	// The history records neither which key signed a round, nor whether its rules committed to the payments.
 	paymentsRoots := slices.CompactFunc([][]byte{history.ComputePaymentsRoot(outcome.Events), nil}, slices.Equal)
+	// The beacon signs the ledger's time after the seal. After an outage that stops early, where the seal's last event is.
+	timesMs := []int64{seal.TimeMs}
+	if count := len(outcome.Events); count > 0 && outcome.Events[count-1].TimeMs != seal.TimeMs {
+		timesMs = append(timesMs, outcome.Events[count-1].TimeMs)
+	}
+	matchSigner := func(publicKey []byte) bool {
+		for _, timeMs := range timesMs {
+			for _, paymentsRoot := range paymentsRoots {
+				if checkpoint.PublicKey, checkpoint.TimeMs, checkpoint.PaymentsRoot = publicKey, timeMs, paymentsRoot; b.scheme.VerifyCheckpoint(checkpoint) == nil {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for _, known := range slices.Backward(b.cached.links) {
+		if matchSigner(known.publicKey) {
+			b.used.copyLink(b.cached, known.publicKey)
+			return checkpoint, nil
+		}
+	}
 	for index, dealIndexes := range slices.Backward(b.sessions[:sessionCount]) {
 		if dealIndexes[0] > revealIndex {
 			continue
@@ -170,11 +187,8 @@ func (b *Builder) proveNextRound(startIndex uint64, sessionCount int) (*apiv1.Le
 		if err != nil {
 			return nil, err
 		}
-		key, err := b.scheme.CombineProvenDeals(deals)
-		for _, paymentsRoot := range paymentsRoots {
-			if checkpoint.PublicKey, checkpoint.PaymentsRoot = key.PublicKey, paymentsRoot; err == nil && b.scheme.VerifyCheckpoint(checkpoint) == nil {
-				return checkpoint, b.addLink(index, deals)
-			}
+		if key, err := b.scheme.CombineProvenDeals(deals); err == nil && matchSigner(key.PublicKey) {
+			return checkpoint, b.addLink(index, deals, key.PublicKey)
 		}
 	}
 	return nil, fmt.Errorf("round %d: %w", seal.Round, ErrUnprovable)
@@ -192,12 +206,12 @@ func (b *Builder) readDeals(recordIndexes []uint64) (deals []*apiv1.KeygenMessag
 }
 
 // addLink relies on the handover: a key is not active before its predecessor has signed a round after its deals.
-func (b *Builder) addLink(sessionIndex int, deals []*apiv1.KeygenMessage) error {
-	if b.links[sessionIndex] != nil {
+func (b *Builder) addLink(sessionIndex int, deals []*apiv1.KeygenMessage, publicKey []byte) error {
+	if b.used.HasKey(publicKey) {
 		return nil
 	}
 	if b.scheme.IsSignedByMajority(deals, b.genesis.Members) {
-		b.links[sessionIndex] = &apiv1.KeyLink{FounderDeals: deals}
+		b.used.links = append(b.used.links, keyedLink{publicKey, &apiv1.KeyLink{FounderDeals: deals}})
 		return nil
 	}
 	dealIndexes, link := b.sessions[sessionIndex], new(apiv1.KeyLink)
@@ -212,6 +226,6 @@ func (b *Builder) addLink(sessionIndex int, deals []*apiv1.KeygenMessage) error 
 		}
 		link.RecordedDeals = append(link.RecordedDeals, recorded)
 	}
-	b.links[sessionIndex] = link
+	b.used.links = append(b.used.links, keyedLink{publicKey, link})
 	return nil
 }

@@ -106,10 +106,10 @@ func (c Config) validate() error {
 	return nil
 }
 
-func (c Config) newCoreConfig() consensus.Config {
+func (c Config) newCoreConfig(recorded *replicapb.Introduction) consensus.Config {
 	return consensus.Config{
 		ID: c.ID, Key: c.Key, Network: c.Network, GenesisMembers: c.GenesisMembers, SeedMembers: c.SeedMembers, SnapshotIntervalBytes: c.SnapshotIntervalBytes,
-		LostMemberIDs: c.LostMemberIDs, MachineVersion: c.MachineVersion, RecordedMembership: c.readMembershipFile(),
+		LostMemberIDs: c.LostMemberIDs, MachineVersion: c.MachineVersion, RecordedMembership: recorded,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger,
 	}
 }

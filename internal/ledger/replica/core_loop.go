@@ -153,6 +153,11 @@ func (r *Replica) runWriter() error {
 		if err := r.store.Write(writes); err != nil {
 			return err
 		}
+		for _, write := range writes {
+			if write.Snapshot != nil {
+				r.storedSnapshotIndex.Store(write.Snapshot.Position.Index)
+			}
+		}
 		r.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 		r.completions.put(func() { r.core.ReportWritten(count) })
 	}

@@ -2,7 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -13,13 +17,21 @@ import (
 // membershipRetryInterval is the time between attempts to write a membership file.
 const membershipRetryInterval = time.Second
 
-// readMembershipFile returns nil for a file that is missing, damaged or of another network. The replica writes it again.
-func (c Config) readMembershipFile() *replicapb.Introduction {
-	content, _ := os.ReadFile(c.MembershipPath)
-	if recorded := storage.DecodeIntroductions(bytes.NewReader(content), c.Network); len(recorded) > 0 {
-		return recorded[0]
+// readMembershipFile returns nil for a file that is missing, damaged or of another network. The replica writes it again. A
+// path that cannot hold a file shows when that write fails.
+func (c Config) readMembershipFile() (*replicapb.Introduction, error) {
+	info, err := os.Stat(c.MembershipPath)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir() {
+		return nil, nil
 	}
-	return nil
+	content, err := os.ReadFile(c.MembershipPath)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", storage.ErrUnreadable, err)
+	}
+	if recorded := storage.DecodeIntroductions(bytes.NewReader(content), c.Network); len(recorded) > 0 {
+		return recorded[0], nil
+	}
+	return nil, nil
 }
 
 // IsMembershipFileUnwritable reports whether the last write of Config.MembershipPath failed.
@@ -28,7 +40,7 @@ func (r *Replica) IsMembershipFileUnwritable() bool { return r.isMembershipFileU
 // runMembershipWriter does not stop the replica on a failure, which may be the same on every node. It first rewrites the
 // existing file, so that a failure shows before the members change.
 func (r *Replica) runMembershipWriter() error {
-	for recorded := r.config.readMembershipFile(); ; {
+	for recorded := r.initialMembership; ; {
 		var retry <-chan time.Time
 		if recorded != nil {
 			err := r.config.writeMembershipFile(recorded)

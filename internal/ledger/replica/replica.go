@@ -60,7 +60,11 @@ type Replica struct {
 	signedState  atomic.Pointer[SignedState]
 	// attestations maps the ID of a peer to its last BroadcastAttestation.
 	attestations sync.Map
+	// storedSnapshotIndex is that of the snapshot from which the next start begins.
+	storedSnapshotIndex atomic.Uint64
 
+	// initialMembership is the content of the membership file at the start.
+	initialMembership          *replicapb.Introduction
 	recordedMemberships        *mailbox[*replicapb.Introduction]
 	isMembershipFileUnwritable atomic.Bool
 
@@ -93,6 +97,10 @@ func Start(config Config) (*Replica, error) {
 		if r.store != nil {
 			err = errors.Join(err, r.store.Close())
 		}
+		if errors.Is(err, storage.ErrUnreadable) {
+			err = fmt.Errorf("%w; no file was changed, so start the node once it is readable; if it is lost for good and the other members serve, "+
+				"move it and %s away, and the node catches up", err, config.Directory)
+		}
 		return nil, fmt.Errorf("start replica %d: %w", config.ID, err)
 	}
 	r.status.Store(&Status{})
@@ -118,18 +126,24 @@ func (r *Replica) open() (err error) {
 	if err := storage.CheckNotForked(config.FS, config.Directory); err != nil {
 		return err
 	}
+	introductions, introductionsErr := r.store.ReadIntroductions()
+	r.initialMembership, err = config.readMembershipFile()
+	if err = errors.Join(introductionsErr, err); err != nil {
+		return err
+	}
 	var stored consensus.StoredState
 	if r.applier, stored, err = LoadState(config.StateMachine, r.store, config.Logger); err != nil {
 		return err
 	}
 	r.applier.OnFault = config.OnFault
-	if r.core, err = consensus.New(config.newCoreConfig(), stored); err != nil {
+	r.storedSnapshotIndex.Store(stored.Snapshot.Position.Index)
+	if r.core, err = consensus.New(config.newCoreConfig(r.initialMembership), stored); err != nil {
 		return err
 	}
 	if r.metrics, err = newMetrics(config.Metrics); err != nil {
 		return err
 	}
-	r.introductions = newHeldIntroductions(r.store.ReadIntroductions())
+	r.introductions = newHeldIntroductions(introductions)
 	r.transport, err = peer.New(peer.Config{
 		ID: config.ID, Key: config.Key, Network: config.Network, Listener: config.Listener, Dial: config.Dial,
 		Logger: config.Logger, DroppedEnvelopes: r.metrics.droppedEnvelopes,

@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/platform/retry"
 )
 
 // captureGroup runs the goroutines that write Captures, and ends them before the StateMachine is restored.
@@ -47,6 +49,20 @@ func (r *Replica) saveLocalSnapshot() error {
 		r.metrics.snapshots.WithLabelValues("saved").Inc()
 		r.stopOnError(r.offerStagedSnapshot(staged, func() bool { return r.core.ReportLocalSnapshot(staged) }))
 	})
+}
+
+// snapshotPollInterval spaces the checks of SaveSnapshot.
+const snapshotPollInterval = 20 * time.Millisecond
+
+// SaveSnapshot returns once the next start would begin at or after the state that was applied before the call.
+func (r *Replica) SaveSnapshot(ctx context.Context) error {
+	// The detour through the apply loop makes the core know of the task that is running.
+	postAfterTask := func(run func()) { r.postApplyJob(func() { r.completions.put(run) }) }
+	index, err := callElsewhere(ctx, postAfterTask, r.core.RequestSnapshot)
+	for err == nil && r.storedSnapshotIndex.Load() < index {
+		err = retry.Sleep(ctx, snapshotPollInterval)
+	}
+	return err
 }
 
 // offerStagedSnapshot runs offer on the core's goroutine, and removes the staged file if the core declines it.

@@ -3,7 +3,11 @@ package replica_test
 import (
 	"io"
 	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,4 +121,67 @@ func TestTransferredSnapshotIsReplacedByOneThatAnOlderReleaseCanRestore(t *testi
 			c.requireApplied([]string{"defer"})
 		})
 	}
+}
+
+// incompleteMachine cannot read its records once isIncomplete is set.
+type incompleteMachine struct {
+	*listMachine
+	isIncomplete *atomic.Bool
+}
+
+func (m incompleteMachine) WriteRecords(writer io.Writer, startIndex, endIndex uint64) error {
+	if m.isIncomplete.Load() {
+		return replica.ErrMissingRecords
+	}
+	return m.listMachine.WriteRecords(writer, startIndex, endIndex)
+}
+
+func TestOnlyReplicaWithTheRecordsBecomesTheSender(t *testing.T) {
+	t.Parallel()
+	c, isIncomplete := newCluster(t, 5), new(atomic.Bool)
+	c.configure = func(config *replica.Config) {
+		if config.MachineVersion = 4; config.ID != 4 {
+			config.StateMachine = incompleteMachine{c.machines[config.ID], isIncomplete}
+		}
+	}
+	c.startAll()
+	c.requireApplied(nil)
+	c.cutPower(5)
+	delete(c.disks, 5)
+	commands := c.propose(1, "command", 200)
+	// The restart also ends a leadership of replica 4.
+	c.cutPower(4)
+	c.propose(1, "later", 1)
+	c.start(4)
+	c.requireApplied(commands)
+	isIncomplete.Store(true)
+	c.start(5)
+	c.requireApplied(commands)
+}
+
+func TestSaveSnapshotCoversTheAppliedState(t *testing.T) {
+	c := startCluster(t, 1)
+	for range 3 {
+		previous, err := c.disks[1].List(directory)
+		require.NoError(t, err)
+		c.propose(1, "command", 1)
+		require.NoError(t, c.replicas[1].SaveSnapshot(t.Context()))
+		require.NoError(t, c.replicas[1].SaveSnapshot(t.Context()))
+		names, err := c.disks[1].List(directory)
+		require.NoError(t, err)
+		require.NotSubset(t, previous, names, "a new snapshot is stored")
+	}
+}
+
+func TestUnreadableMembershipFileFailsTheStart(t *testing.T) {
+	c := newCluster(t, 1)
+	path := filepath.Join(t.TempDir(), "membership")
+	require.NoError(t, os.Symlink(path, path)) // No user can read through a loop.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	_, err = replica.Start(replica.Config{
+		ID: 1, Key: newKey(1), GenesisMembers: c.genesis, Listener: listener, FS: vfs.NewMem(), Directory: directory, MembershipPath: path,
+		StateMachine: &listMachine{cluster: c},
+	})
+	require.ErrorIs(t, err, storage.ErrUnreadable)
 }

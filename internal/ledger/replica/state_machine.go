@@ -9,6 +9,9 @@ import (
 // needs. The replica then sets its files aside, calls Reset and fetches everything from its peers.
 var ErrCorruptState = errors.New("state machine store is incomplete or corrupt")
 
+// ErrMissingRecords is wrapped by an error that keeps this replica, but perhaps no other, from sending its records.
+var ErrMissingRecords = errors.New("records are not available on this replica")
+
 // SnapshotScope selects what a snapshot contains.
 type SnapshotScope int
 

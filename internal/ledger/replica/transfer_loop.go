@@ -23,6 +23,9 @@ func (r *Replica) startTransfer(offer *replicapb.Envelope) {
 			r.metrics.snapshots.WithLabelValues("sent").Inc()
 		}
 		r.completions.put(func() { r.core.ReportTransfer(protocol.ReplicaID(offer.To), err == nil) })
+		if errors.Is(err, ErrMissingRecords) {
+			r.completions.put(r.core.ReportMissingRecords)
+		}
 	}
 	if ctx := r.captures.ctx; offer.SendsRecords {
 		r.captures.goroutines.Go(func() { send(ctx, func(stream io.ReadWriter) error { return r.sendRecords(ctx, stream) }) })

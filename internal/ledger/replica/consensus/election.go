@@ -155,6 +155,11 @@ func (c *Core) transferLeadership() {
 			successor, successorMatch = id, progress.Match
 		}
 	})
+	c.transferLeadershipTo(successor)
+}
+
+// transferLeadershipTo does nothing for successor 0.
+func (c *Core) transferLeadershipTo(successor uint64) {
 	if successor != 0 {
 		c.announceSuccessor(successor)
 		c.node.TransferLeader(successor)

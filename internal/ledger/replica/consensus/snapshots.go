@@ -57,6 +57,14 @@ func (c *Core) queueRequiredSnapshot() {
 	}
 }
 
+// RequestSnapshot makes a snapshot due unless the applied state has one, and returns the index of that state.
+func (c *Core) RequestSnapshot() uint64 {
+	state, index := &c.snapshots, c.log.applied.Position.Index
+	state.isRequired = state.isRequired || index > state.storedIndexes[len(state.storedIndexes)-1]
+	c.queueRequiredSnapshot()
+	return index
+}
+
 // ReportLocalSnapshot delivers the snapshot that a Task asked for. If it returns false the snapshot is
 // obsolete, and the driver removes its file.
 func (c *Core) ReportLocalSnapshot(snapshot StagedSnapshot) bool {
@@ -127,6 +135,23 @@ func (c *Core) ReportTransfer(to protocol.ReplicaID, isDelivered bool) {
 	} else {
 		c.ensurePeer(uint64(to)).transferRetryTick = c.tickCount + transferRetryTicks
 	}
+}
+
+// ReportMissingRecords follows a transfer that failed because this replica cannot read its own records. Only a leader sends
+// records, so it passes the leadership to the next voter that follows its log. In the order of IDs every voter gets a turn.
+func (c *Core) ReportMissingRecords() {
+	if c.drainRaft(); !c.isLeading() {
+		return
+	}
+	var successor uint64
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isEligible := id != c.id && !progress.IsLearner && c.isReachable(id) && progress.State == tracker.StateReplicate
+		// The subtraction wraps around, which puts the lower IDs last.
+		if isEligible && (successor == 0 || id-c.id < successor-c.id) {
+			successor = id
+		}
+	})
+	c.transferLeadershipTo(successor)
 }
 
 func (c *Core) tickTransfers() {

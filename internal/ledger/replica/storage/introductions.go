@@ -1,8 +1,11 @@
 package storage
 
 import (
-	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -16,13 +19,23 @@ const (
 )
 
 // ReadIntroductions returns those that are intact. The other replicas issue the rest again.
-func (s *Store) ReadIntroductions() []*replicapb.Introduction {
-	file, err := s.fs.Open(s.getPath(introductionsName))
+func (s *Store) ReadIntroductions() ([]*replicapb.Introduction, error) {
+	content, err := s.readFile(introductionsName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return DecodeIntroductions(bytes.NewReader(content), s.network), nil
+}
+
+func (s *Store) readFile(name string) ([]byte, error) {
+	file, err := s.fs.Open(s.getPath(name))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer file.Close()
-	return DecodeIntroductions(bufio.NewReader(file), s.network)
+	return io.ReadAll(file)
 }
 
 // DecodeIntroductions returns the intact part of the output of EncodeIntroductions.

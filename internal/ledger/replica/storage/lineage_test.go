@@ -55,7 +55,9 @@ func TestVersion2FixtureLoads(t *testing.T) {
 	store, stored := loadDirectory(t, copyLineageFixture(t))
 	require.True(t, testLineage.EqualVT(stored.Lineage) && testLineage.EqualVT(stored.Snapshot.Lineage))
 	require.Len(t, stored.Entries, 1)
-	require.True(t, testIntroduction.EqualVT(store.ReadIntroductions()[0]))
+	introductions, err := store.ReadIntroductions()
+	require.NoError(t, err)
+	require.True(t, testIntroduction.EqualVT(introductions[0]))
 }
 
 func TestSnapshotOfAnotherLineageLeavesAnEmptyReplica(t *testing.T) {
@@ -84,18 +86,26 @@ func TestLogThatLostEveryEntryIsNotTakenForANewLineage(t *testing.T) {
 	}
 }
 
-func TestUnreadableFileIsDamageAndNoFailure(t *testing.T) {
-	for name, expectedIndex := range map[string]uint64{logName: testMetadata.Position.Index, snapshotPrefix: 0} {
+func TestUnreadableFileFailsTheStartAndLosesNothing(t *testing.T) {
+	_, expected := loadDirectory(t, copyLineageFixture(t))
+	for _, name := range []string{logName, snapshotPrefix, introductionsName} {
 		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileRead && strings.HasPrefix(filepath.Base(operation.Path), name) {
 				return syscall.EIO
 			}
 			return nil
 		}))
-		store, err := Open(fileSystem, copyLineageFixture(t), testNetwork)
+		directory := copyLineageFixture(t)
+		store, err := Open(fileSystem, directory, testNetwork)
 		require.NoError(t, err)
-		stored, err := store.Load(slog.New(slog.DiscardHandler))
-		require.NoError(t, errors.Join(err, store.Close()))
-		require.Equal(t, expectedIndex, stored.Snapshot.Position.Index)
+		_, introductionsErr := store.ReadIntroductions()
+		_, err = store.Load(slog.New(slog.DiscardHandler))
+		require.ErrorIs(t, errors.Join(err, introductionsErr), ErrUnreadable, name)
+		require.NoError(t, store.Close())
+
+		_, stored := loadDirectory(t, directory)
+		require.Equal(t, expected.Snapshot.Position, stored.Snapshot.Position, name)
+		require.Equal(t, expected.HardState, stored.HardState, name)
+		require.Len(t, stored.Entries, len(expected.Entries), name)
 	}
 }

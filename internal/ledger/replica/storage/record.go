@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"syscall"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -32,8 +31,11 @@ const (
 	snapshotChecksumSeed = 0x736a736e // "sjsn"
 )
 
-// ErrCorrupt reports a file or stream that is truncated, is unreadable or fails its checksum.
+// ErrCorrupt reports a file or stream that is truncated or fails its checksum.
 var ErrCorrupt = errors.New("data is truncated or corrupt")
+
+// ErrUnreadable reports a read that failed. The file may be intact, and the last copy, so it is never set aside for that.
+var ErrUnreadable = errors.New("read failed")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -101,11 +103,7 @@ func (d *recordDecoder) wrapReadError(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: record at offset %d is incomplete", ErrCorrupt, d.offset)
 	}
-	// A bad sector, or a file system that has its own checksums.
-	if errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w: record at offset %d is unreadable: %w", ErrCorrupt, d.offset, err)
-	}
-	return fmt.Errorf("read record at offset %d: %w", d.offset, err)
+	return fmt.Errorf("%w at offset %d: %w", ErrUnreadable, d.offset, err)
 }
 
 func newFileHeader(network protocol.NetworkID, metadata consensus.SnapshotMetadata) *replicapb.FileHeader {
