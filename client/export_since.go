@@ -1,9 +1,13 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,36 +17,51 @@ import (
 // maxStateSearches bounds the saved states that ExportSince passes over because too few members hold them.
 const maxStateSearches = 32
 
-// ExportSince is Export from the newest state, at or before since, that a majority of the members has saved and attested.
-// It returns ErrNotFound if there is none. verifier.Options.From accepts the result.
+// ExportSince is Export from the newest state, at or before since, that a majority of the members of its time has saved and
+// attested. It returns ErrNotFound if there is none. verifier.Options.From accepts the result.
 func (c *Client) ExportSince(ctx context.Context, since time.Time, output io.Writer) error {
-	network, err := c.GetNetwork(ctx)
-	if err != nil {
+	if _, err := c.GetNetwork(ctx); err != nil {
 		return err
 	}
-	timeMs := since.UnixMilli()
+	members, timeMs := c.Members(), since.UnixMilli()
+	var refusal error
 	for range maxStateSearches {
-		var newestMs int64
-		for body, attestations := range c.collectStateAttestations(ctx, network.Members, timeMs) {
-			if len(attestations) > len(network.Members)/2 {
-				return c.ExportPart(ctx, &apiv1.ExportRequest{StateAttestations: attestations}, output)
-			}
-			if summary := new(apiv1.StateSummary); summary.UnmarshalVT([]byte(body)) == nil && summary.TimeMs <= timeMs {
-				newestMs = max(newestMs, summary.TimeMs)
-			}
-		}
-		if timeMs = newestMs - 1; newestMs == 0 {
+		states := c.collectSavedStates(ctx, members, timeMs)
+		if len(states) == 0 {
 			break
 		}
+		for _, saved := range states {
+			// One member could name a state that no other can serve. Only a node knows the members of the state's time, so
+			// it counts the majority.
+			if len(saved.attestations) < min(2, len(members)) {
+				continue
+			}
+			if err := c.ExportPart(ctx, &apiv1.ExportRequest{StateAttestations: saved.attestations}, output); !errors.Is(err, ErrInvalidRequest) {
+				return err
+			} else if refusal == nil {
+				refusal = err
+			}
+		}
+		timeMs = states[0].timeMs - 1
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
-	return fmt.Errorf("%w: no majority of the members answers with a saved state at or before %s", ErrNotFound, since.UTC().Format(time.RFC3339))
+	err := fmt.Errorf("%w: no majority of the members answers with a saved state at or before %s", ErrNotFound, since.UTC().Format(time.RFC3339))
+	if refusal != nil {
+		return fmt.Errorf("%w; the newest was refused: %s", err, refusal.Error())
+	}
+	return err
 }
 
-// collectStateAttestations groups the answers of members by their body.
-func (c *Client) collectStateAttestations(ctx context.Context, members []*apiv1.LedgerMember, timeMs int64) map[string][]*apiv1.Attestation {
+// savedState has attestations with one body.
+type savedState struct {
+	timeMs       int64
+	attestations []*apiv1.Attestation
+}
+
+// collectSavedStates returns the last state of each of members at or before timeMs, newest first.
+func (c *Client) collectSavedStates(ctx context.Context, members []*apiv1.LedgerMember, timeMs int64) (states []savedState) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
 	defer cancel()
 	answers := make([]*apiv1.Attestation, len(members))
@@ -55,11 +74,17 @@ func (c *Client) collectStateAttestations(ctx context.Context, members []*apiv1.
 		}
 	}
 	calls.Wait()
-	grouped := map[string][]*apiv1.Attestation{}
 	for _, answer := range answers {
-		if answer != nil {
-			grouped[string(answer.Body)] = append(grouped[string(answer.Body)], answer)
+		summary := new(apiv1.StateSummary)
+		if answer == nil || summary.UnmarshalVT(answer.Body) != nil || summary.TimeMs > timeMs {
+			continue
 		}
+		index := slices.IndexFunc(states, func(saved savedState) bool { return bytes.Equal(saved.attestations[0].Body, answer.Body) })
+		if index < 0 {
+			index, states = len(states), append(states, savedState{timeMs: summary.TimeMs})
+		}
+		states[index].attestations = append(states[index].attestations, answer)
 	}
-	return grouped
+	slices.SortFunc(states, func(a, b savedState) int { return cmp.Compare(b.timeMs, a.timeMs) })
+	return states
 }

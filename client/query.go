@@ -36,7 +36,8 @@ func (c *Client) GetNodeStatusAt(ctx context.Context, id ReplicaID, maxRecordCou
 	return status, nil
 }
 
-// GetNetwork returns the network's status, parameters and current ledger members, and adopts those members.
+// GetNetwork returns the network's status, parameters and current ledger members, and adopts those members and the leaving
+// ones.
 func (c *Client) GetNetwork(ctx context.Context) (*apiv1.Network, error) {
 	network, second, err := callTwoMembers(ctx, c, service.GetNetwork, &apiv1.GetNetworkRequest{}, func(a, b *apiv1.Network) bool {
 		withOtherStatus := a.CloneVT()
@@ -49,7 +50,7 @@ func (c *Client) GetNetwork(ctx context.Context) (*apiv1.Network, error) {
 	if second.Status.GetTimeMs() < network.Status.GetTimeMs() { // A time that the ledger has not reached would make a view look stale.
 		network = second
 	}
-	return network, c.SetMembers(network.Members)
+	return network, c.SetMembers(rpc.ListContacts(network.Members, network.LeavingMembers))
 }
 
 // GetNetworkStanding returns the current traffic and health of one sponsor's streams, or of all for sponsorID 0. These

@@ -46,6 +46,9 @@ func convertCheckpoint(stated *apiv1.LedgerCheckpoint) (*Checkpoint, error) {
 // continuity relates the replayed records to Options.KnownCheckpoint.
 type continuity struct {
 	containsKnown bool
+	// precedesStart is true if the known checkpoint lies before a signed state, or matches before the first reveal after it.
+	// Former members could sign a state there, so it shows nothing about the records that follow.
+	precedesStart bool
 	// unvouched is the last lineage that discarded the beacon's key, until the known checkpoint covers its replacement.
 	unvouched *apiv1.Lineage
 }
@@ -60,7 +63,9 @@ func (r *replay) trackContinuity(entry *apiv1.Entry) {
 			r.continuity.unvouched = lineage
 		}
 	}
-	if known := r.options.KnownCheckpoint; known != nil && r.isStartConfirmed() && known.RecordCount == r.ledger.GetRecordCount() && known.RootHash == r.ledger.GetRootHash() {
+	if isAtKnown := r.isAtKnownCheckpoint(); isAtKnown && !r.isStartConfirmed() {
+		r.continuity.precedesStart = true
+	} else if isAtKnown {
 		r.continuity.containsKnown = true
 		r.keyChain.trustCurrentState(r.ledger)
 		if r.ledger.GetBeaconState().GetActive() != nil {
@@ -69,11 +74,20 @@ func (r *replay) trackContinuity(entry *apiv1.Entry) {
 	}
 }
 
+func (r *replay) isAtKnownCheckpoint() bool {
+	known := r.options.KnownCheckpoint
+	return known != nil && known.RecordCount == r.ledger.GetRecordCount() && known.RootHash == r.ledger.GetRootHash()
+}
+
 func (r *replay) checkContinuity() error {
 	if !r.isStartConfirmed() {
 		return fmt.Errorf("%w: it reveals no round after its state", ErrInvalidHeader)
 	}
 	if known := r.options.KnownCheckpoint; known != nil && !r.continuity.containsKnown {
+		if r.continuity.precedesStart {
+			return fmt.Errorf("%w: its %d records end before the first round after the export's state; verify an export that starts earlier",
+				ErrCheckpointBeforeStart, known.RecordCount)
+		}
 		cause := "it records no restore that explains this"
 		for _, lineage := range r.report.Lineages {
 			if lineage.FirstRecordIndex > 0 && lineage.FirstRecordIndex < known.RecordCount {

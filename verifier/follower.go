@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/attestation"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 )
 
 // Follower verifies a history as it grows. It is not safe for concurrent use.
@@ -43,10 +44,29 @@ func (f *Follower) VerifyPart(ctx context.Context, part io.Reader) (*Report, err
 			return nil, err
 		}
 	}
+	if header.FirstRecordIndex == 0 { // A node of an older release omits nothing.
+		if header.FirstRecordIndex, err = f.skipVerifiedRecords(reader, header.Checkpoint); err != nil {
+			return nil, err
+		}
+	}
 	if expectedIndex := f.replay.ledger.GetRecordCount(); header.FirstRecordIndex != expectedIndex || header.Checkpoint.RecordCount < expectedIndex {
 		return nil, fmt.Errorf("%w: it has the records from %d to %d, expected from %d", ErrInvalidHeader, header.FirstRecordIndex, header.Checkpoint.RecordCount, expectedIndex)
 	}
 	return f.replay.verifyRecords(ctx, reader, header.Checkpoint)
+}
+
+// skipVerifiedRecords reads the start of a whole export, which must be the verified records, and returns their number.
+func (f *Follower) skipVerifiedRecords(export io.Reader, end *apiv1.LedgerCheckpoint) (uint64, error) {
+	verified := f.replay.ledger.GetTree()
+	skipped, err := history.ReadTree(export, min(verified.GetRecordCount(), end.RecordCount))
+	if err != nil {
+		return 0, newRecordError(skipped.GetRecordCount(), err)
+	}
+	if skipped.GetRootHash() != verified.GetRootHash() {
+		return 0, fmt.Errorf("%w: the export of %d records does not begin with the verified %d records with root %v",
+			ErrHistoryChanged, end.RecordCount, verified.GetRecordCount(), verified.GetRootHash())
+	}
+	return verified.GetRecordCount(), nil
 }
 
 // Witness compares the checkpoints that the members have signed. It is not safe for concurrent use.

@@ -284,10 +284,17 @@ func TestKeyThatOneMemberGaveItselfHasNoChain(t *testing.T) {
 func TestVerificationStartsOnlyAtAStateThatAMajorityHasAttested(t *testing.T) {
 	t.Parallel()
 	b := replaceFounders(t)
+	getCheckpoint := func() *verifier.Checkpoint {
+		return &verifier.Checkpoint{RecordCount: b.GetRecordCount(), RootHash: b.GetRootHash()}
+	}
+	var known *verifier.Checkpoint
+	beforeState := getCheckpoint()
 	require.NoError(t, b.sealRound(roundMs))
+	atState := getCheckpoint()
 	saved, summary, err := proof.CompressState(b.CaptureSnapshot())
 	require.NoError(t, err)
 	b.runRound(5, 6)
+	afterState := getCheckpoint()
 	b.runRound(5, 6)
 	saved.KeyChain, err = b.proveLastRound()
 	require.NoError(t, err)
@@ -302,7 +309,7 @@ func TestVerificationStartsOnlyAtAStateThatAMajorityHasAttested(t *testing.T) {
 		var export bytes.Buffer
 		header := &apiv1.ExportHeader{Genesis: b.GetState().GetGenesis(), Checkpoint: b.GetCheckpoint(), FirstRecordIndex: summary.RecordCount}
 		require.NoError(t, b.storeHistory().store.WriteExportPart(&export, header, signed))
-		return verifier.Verify(t.Context(), &export, verifier.Options{GenesisHash: b.GetState().GetNetworkID(), From: from})
+		return verifier.Verify(t.Context(), &export, verifier.Options{GenesisHash: b.GetState().GetNetworkID(), From: from, KnownCheckpoint: known})
 	}
 	keepState := func(*apiv1.SignedState) {}
 	report, err := verifyFrom(start, keepState, 4, 6)
@@ -310,6 +317,15 @@ func TestVerificationStartsOnlyAtAStateThatAMajorityHasAttested(t *testing.T) {
 	require.True(t, report.IsAuthenticated && report.StartTime.Equal(start))
 	require.Equal(t, b.GetCheckpoint().RecordCount, report.LastCheckpoint.RecordCount)
 
+	for checkpoint, expected := range map[*verifier.Checkpoint]error{
+		beforeState: verifier.ErrCheckpointBeforeStart, atState: verifier.ErrCheckpointBeforeStart, afterState: nil,
+		{RecordCount: atState.RecordCount}: verifier.ErrHistoryChanged, {RecordCount: afterState.RecordCount}: verifier.ErrHistoryChanged,
+	} {
+		known = checkpoint
+		_, err = verifyFrom(start, keepState, 4, 6)
+		require.ErrorIs(t, err, expected)
+	}
+	known = nil
 	for _, from := range []time.Time{{}, start.Add(-time.Millisecond)} {
 		_, err = verifyFrom(from, keepState, 4, 6)
 		require.ErrorIs(t, err, verifier.ErrStartsLate)

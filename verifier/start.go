@@ -47,6 +47,8 @@ func (r *replay) startAtSignedState() {
 	r.report.StartTime, r.coveredRecordCount = r.ledger.GetState().GetTime().Time(), r.ledger.GetRecordCount()
 	r.startKey = beacon.GetPublicKey(r.ledger.GetBeaconState())
 	r.keyChain.trustCurrentState(r.ledger)
+	known := r.options.KnownCheckpoint
+	r.continuity.precedesStart = known != nil && known.RecordCount < r.ledger.GetRecordCount() || r.isAtKnownCheckpoint()
 	for _, lineage := range r.ledger.ListLineages() {
 		r.trackContinuity(&apiv1.Entry{Kind: &apiv1.Entry_StartLineage{StartLineage: lineage}})
 	}

@@ -111,8 +111,11 @@ var (
 	ErrInvalidHeader = errors.New("export header is invalid")
 	// ErrWrongNetwork reports a genesis that does not match Options.GenesisHash.
 	ErrWrongNetwork = errors.New("export belongs to another network")
-	// ErrHistoryChanged reports an export that does not contain Options.KnownCheckpoint.
+	// ErrHistoryChanged reports an export that contradicts Options.KnownCheckpoint, or the records that a Follower has verified.
 	ErrHistoryChanged = errors.New("history was forked or rolled back")
+	// ErrCheckpointBeforeStart reports an export that starts at a signed state after Options.KnownCheckpoint. It neither
+	// confirms nor contradicts that checkpoint.
+	ErrCheckpointBeforeStart = errors.New("the known checkpoint cannot be checked")
 	// ErrUnvouchedLineage reports a restore that discarded the beacon's key. Whoever holds one member's key can write
 	// such a history, so Options.KnownCheckpoint must be one that the new key signed.
 	ErrUnvouchedLineage = errors.New("a restore discarded the beacon's key, and no known checkpoint follows it")

@@ -792,8 +792,11 @@ type Network struct {
 	// The changes that have added a member under rules 4, oldest first. Their approvals prove each to a client that knows
 	// the earlier members.
 	MemberAdditions []*ChangeLedgerMembers `protobuf:"bytes,90,rep,name=member_additions,json=memberAdditions,proto3" json:"member_additions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Under rules 5, the removed members that vote and answer until the beacon has a key without them. A client contacts
+	// them too.
+	LeavingMembers []*LedgerMember `protobuf:"bytes,91,rep,name=leaving_members,json=leavingMembers,proto3" json:"leaving_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Network) Reset() {
@@ -871,6 +874,13 @@ func (x *Network) GetLineages() []*Lineage {
 func (x *Network) GetMemberAdditions() []*ChangeLedgerMembers {
 	if x != nil {
 		return x.MemberAdditions
+	}
+	return nil
+}
+
+func (x *Network) GetLeavingMembers() []*LedgerMember {
+	if x != nil {
+		return x.LeavingMembers
 	}
 	return nil
 }
@@ -4328,7 +4338,7 @@ type WatchUpdate struct {
 	// True when the update replaces everything that the caller holds.
 	ReplacesAll bool           `protobuf:"varint,3,opt,name=replaces_all,json=replacesAll,proto3" json:"replaces_all,omitempty"`
 	Status      *NetworkStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
-	// All members, or none when they are unchanged.
+	// All members, with Network.leaving_members, or none when they are unchanged.
 	Members  []*LedgerMember `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	Relay    *Relay          `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	Sponsors []*Sponsor      `protobuf:"bytes,7,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
@@ -4785,7 +4795,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\vlast_reason\x18\x03 \x01(\tR\n" +
 	"lastReason\"\x13\n" +
 	"\x11GetGenesisRequest\"\x13\n" +
-	"\x11GetNetworkRequest\"\xf4\x02\n" +
+	"\x11GetNetworkRequest\"\xba\x03\n" +
 	"\aNetwork\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.streamjury.v1.NetworkStatusR\x06status\x129\n" +
 	"\n" +
@@ -4795,7 +4805,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12*\n" +
 	"\x11beacon_public_key\x18\x05 \x01(\fR\x0fbeaconPublicKey\x122\n" +
 	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\x12M\n" +
-	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\":\n" +
+	"\x10member_additions\x18Z \x03(\v2\".streamjury.v1.ChangeLedgerMembersR\x0fmemberAdditions\x12D\n" +
+	"\x0fleaving_members\x18[ \x03(\v2\x1b.streamjury.v1.LedgerMemberR\x0eleavingMembers\":\n" +
 	"\x19GetNetworkStandingRequest\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"~\n" +
@@ -5317,148 +5328,149 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	75,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
 	73,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
 	79,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	71,  // 15: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	18,  // 16: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	80,  // 17: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	18,  // 18: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	81,  // 19: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,   // 20: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	82,  // 21: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	18,  // 22: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	83,  // 23: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,   // 24: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	84,  // 25: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	30,  // 26: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
-	18,  // 27: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	85,  // 28: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	86,  // 29: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	87,  // 30: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	82,  // 31: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	84,  // 32: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	80,  // 33: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	87,  // 34: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	18,  // 35: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	39,  // 36: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	72,  // 37: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	41,  // 38: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	18,  // 39: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	39,  // 40: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	88,  // 41: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	89,  // 42: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	85,  // 43: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	45,  // 44: streamjury.v1.Earning.reductions:type_name -> streamjury.v1.PayReduction
-	2,   // 45: streamjury.v1.PayReduction.cause:type_name -> streamjury.v1.ReductionCause
-	44,  // 46: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	18,  // 47: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	39,  // 48: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	90,  // 49: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	48,  // 50: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	91,  // 51: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	18,  // 52: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	91,  // 53: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	92,  // 54: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	18,  // 55: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	39,  // 56: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	93,  // 57: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	94,  // 58: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	76,  // 59: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	61,  // 60: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	63,  // 61: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	72,  // 62: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	75,  // 63: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	82,  // 64: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	80,  // 65: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	95,  // 66: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	87,  // 67: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	65,  // 68: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	96,  // 69: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	3,   // 70: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	6,   // 71: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	9,   // 72: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	10,  // 73: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	12,  // 74: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	13,  // 75: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	15,  // 76: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	16,  // 77: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	17,  // 78: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	19,  // 79: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	21,  // 80: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	22,  // 81: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	24,  // 82: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	24,  // 83: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	97,  // 84: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	25,  // 85: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	27,  // 86: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	28,  // 87: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
-	31,  // 88: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
-	32,  // 89: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	32,  // 90: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	33,  // 91: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	35,  // 92: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	37,  // 93: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	38,  // 94: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	40,  // 95: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	43,  // 96: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	47,  // 97: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	47,  // 98: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	51,  // 99: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	52,  // 100: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	54,  // 101: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	56,  // 102: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	57,  // 103: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	98,  // 104: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	99,  // 105: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	58,  // 106: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	59,  // 107: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	62,  // 108: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	66,  // 109: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	68,  // 110: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	4,   // 111: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	7,   // 112: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	100, // 113: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	11,  // 114: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	101, // 115: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	14,  // 116: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	102, // 117: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	80,  // 118: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	103, // 119: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	20,  // 120: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	82,  // 121: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	23,  // 122: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	84,  // 123: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	95,  // 124: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	104, // 125: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	26,  // 126: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	105, // 127: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	29,  // 128: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
-	106, // 129: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
-	87,  // 130: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	107, // 131: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	34,  // 132: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	36,  // 133: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	108, // 134: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	109, // 135: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	42,  // 136: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	46,  // 137: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	49,  // 138: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	50,  // 139: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	110, // 140: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	53,  // 141: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	55,  // 142: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	111, // 143: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	112, // 144: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	113, // 145: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	76,  // 146: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	60,  // 147: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	60,  // 148: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	64,  // 149: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	67,  // 150: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	69,  // 151: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	111, // [111:152] is the sub-list for method output_type
-	70,  // [70:111] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	75,  // 15: streamjury.v1.Network.leaving_members:type_name -> streamjury.v1.LedgerMember
+	71,  // 16: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	18,  // 17: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	80,  // 18: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	18,  // 19: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	81,  // 20: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,   // 21: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	82,  // 22: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	18,  // 23: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	83,  // 24: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,   // 25: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	84,  // 26: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	30,  // 27: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
+	18,  // 28: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	85,  // 29: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	86,  // 30: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	87,  // 31: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	82,  // 32: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	84,  // 33: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	80,  // 34: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	87,  // 35: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	18,  // 36: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	39,  // 37: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	72,  // 38: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	41,  // 39: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	18,  // 40: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	39,  // 41: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	88,  // 42: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	89,  // 43: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	85,  // 44: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	45,  // 45: streamjury.v1.Earning.reductions:type_name -> streamjury.v1.PayReduction
+	2,   // 46: streamjury.v1.PayReduction.cause:type_name -> streamjury.v1.ReductionCause
+	44,  // 47: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	18,  // 48: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	39,  // 49: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	90,  // 50: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	48,  // 51: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	91,  // 52: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	18,  // 53: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	91,  // 54: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	92,  // 55: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	18,  // 56: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	39,  // 57: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	93,  // 58: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	94,  // 59: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	76,  // 60: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	61,  // 61: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	63,  // 62: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	72,  // 63: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	75,  // 64: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	82,  // 65: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	80,  // 66: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	95,  // 67: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	87,  // 68: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	65,  // 69: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	96,  // 70: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	3,   // 71: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	6,   // 72: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	9,   // 73: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	10,  // 74: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	12,  // 75: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	13,  // 76: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	15,  // 77: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	16,  // 78: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	17,  // 79: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	19,  // 80: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	21,  // 81: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	22,  // 82: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	24,  // 83: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	24,  // 84: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	97,  // 85: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	25,  // 86: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	27,  // 87: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	28,  // 88: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
+	31,  // 89: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
+	32,  // 90: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	32,  // 91: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	33,  // 92: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	35,  // 93: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	37,  // 94: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	38,  // 95: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	40,  // 96: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	43,  // 97: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	47,  // 98: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	47,  // 99: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	51,  // 100: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	52,  // 101: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	54,  // 102: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	56,  // 103: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	57,  // 104: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	98,  // 105: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	99,  // 106: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	58,  // 107: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	59,  // 108: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	62,  // 109: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	66,  // 110: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	68,  // 111: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	4,   // 112: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	7,   // 113: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	100, // 114: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	11,  // 115: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	101, // 116: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	14,  // 117: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	102, // 118: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	80,  // 119: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	103, // 120: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	20,  // 121: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	82,  // 122: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	23,  // 123: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	84,  // 124: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	95,  // 125: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	104, // 126: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	26,  // 127: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	105, // 128: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	29,  // 129: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
+	106, // 130: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
+	87,  // 131: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	107, // 132: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	34,  // 133: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	36,  // 134: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	108, // 135: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	109, // 136: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	42,  // 137: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	46,  // 138: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	49,  // 139: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	50,  // 140: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	110, // 141: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	53,  // 142: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	55,  // 143: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	111, // 144: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	112, // 145: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	113, // 146: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	76,  // 147: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	60,  // 148: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	60,  // 149: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	64,  // 150: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	67,  // 151: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	69,  // 152: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	112, // [112:153] is the sub-list for method output_type
+	71,  // [71:112] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -247,6 +247,13 @@ func (m *Network) CloneVT() *Network {
 		}
 		r.MemberAdditions = tmpContainer
 	}
+	if rhs := m.LeavingMembers; rhs != nil {
+		tmpContainer := make([]*LedgerMember, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LeavingMembers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2082,6 +2089,23 @@ func (this *Network) EqualVT(that *Network) bool {
 			}
 			if q == nil {
 				q = &ChangeLedgerMembers{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.LeavingMembers) != len(that.LeavingMembers) {
+		return false
+	}
+	for i, vx := range this.LeavingMembers {
+		vy := that.LeavingMembers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LedgerMember{}
+			}
+			if q == nil {
+				q = &LedgerMember{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -4765,6 +4789,20 @@ func (m *Network) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LeavingMembers) > 0 {
+		for iNdEx := len(m.LeavingMembers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LeavingMembers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if len(m.MemberAdditions) > 0 {
 		for iNdEx := len(m.MemberAdditions) - 1; iNdEx >= 0; iNdEx-- {
@@ -8759,6 +8797,12 @@ func (m *Network) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.LeavingMembers) > 0 {
+		for _, e := range m.LeavingMembers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11669,6 +11713,40 @@ func (m *Network) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MemberAdditions = append(m.MemberAdditions, &ChangeLedgerMembers{})
 			if err := m.MemberAdditions[len(m.MemberAdditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingMembers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeavingMembers = append(m.LeavingMembers, &LedgerMember{})
+			if err := m.LeavingMembers[len(m.LeavingMembers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

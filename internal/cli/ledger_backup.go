@@ -59,8 +59,7 @@ func (c *ledgerBackupCommand) updateDirectory(s *session, key identity.PrivateKe
 	if err != nil {
 		return err
 	}
-	network, err := s.getNetwork()
-	if err != nil {
+	if _, err := s.getNetwork(); err != nil { // The client adopts the present members.
 		return err
 	}
 	var byteCount int64
@@ -69,17 +68,24 @@ func (c *ledgerBackupCommand) updateDirectory(s *session, key identity.PrivateKe
 			return ledger.ExportPart(ctx, request, writer)
 		})
 		return err
-	}, func(head *replica.Head) error { return s.confirmHead(network.Members, head) })
+	}, func(head *replica.Head) error { return s.confirmHead(ledger.Members(), head) })
 	if err != nil {
 		return err
 	}
 	return s.printRecord(describeHistory(output.NewRecord("directory", c.Directory).Add("byte_count", byteCount), summary))
 }
 
-// confirmHead waits, within the timeout, until two of members, or the only one, have the records of head.
+// confirmHead waits, within the timeout, until two of members have the records of head. One suffices if it is the only one,
+// or the only one in --members.
 func (s *session) confirmHead(members []*apiv1.LedgerMember, head *replica.Head) error {
 	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
 	defer cancel()
+	_, configured, err := s.loadNetwork()
+	if err != nil {
+		return err
+	} else if len(configured) == 1 {
+		members = configured
+	}
 	for requiredCount := min(2, len(members)); ctx.Err() == nil; _ = retry.Sleep(ctx, confirmationInterval) {
 		confirmedCount := 0
 		for _, member := range members {
@@ -93,9 +99,14 @@ func (s *session) confirmHead(members []*apiv1.LedgerMember, head *replica.Head)
 	return fmt.Errorf("%w: no second member has the %d downloaded records with root %x", client.ErrUnavailable, head.RecordCount, head.RootHash)
 }
 
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
 // openBackup opens a backup file or the directory of an incremental backup.
 func openBackup(initial *apiv1.Genesis, path string) (io.ReadSeekCloser, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
+	if isDirectory(path) {
 		return node.OpenBackupDirectory(initial, path)
 	}
 	return os.Open(path)

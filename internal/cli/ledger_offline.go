@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -82,7 +83,7 @@ func (c *ledgerInitCommand) Run(s *session) error {
 
 type ledgerRepairCommand struct {
 	dataDirectoryFlag
-	File string `arg:"" help:"A backup file, an export, or history/records in another node's data directory while that has no segments."`
+	File string `arg:"" help:"A backup file or directory, an export, or history/records in another node's data directory while that has no segments."`
 }
 
 func (c *ledgerRepairCommand) Run(s *session) error {
@@ -90,20 +91,27 @@ func (c *ledgerRepairCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	source, err := os.Open(c.File)
-	if err != nil {
-		return usageError{err}
-	}
-	defer source.Close()
-	size, err := source.Seek(0, io.SeekEnd)
-	if err != nil {
-		return usageError{err}
-	}
-	repairCount, err := node.RepairDirectory(initial, c.DataDirectory, s.newLogger(), io.NewSectionReader(source, 0, size))
+	repairCount, err := c.repairDirectory(initial, s.newLogger())
 	if err != nil {
 		return fmt.Errorf("repair from %s: %w", c.File, err)
 	}
 	return s.printRecord(output.NewRecord("repair_count", repairCount))
+}
+
+func (c *ledgerRepairCommand) repairDirectory(initial *apiv1.Genesis, logger *slog.Logger) (repairCount uint64, _ error) {
+	if isDirectory(c.File) {
+		return node.RepairFromBackupDirectory(initial, c.DataDirectory, logger, c.File)
+	}
+	source, err := os.Open(c.File)
+	if err != nil {
+		return 0, usageError{err}
+	}
+	defer source.Close()
+	size, err := source.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, usageError{err}
+	}
+	return node.RepairDirectory(initial, c.DataDirectory, logger, io.NewSectionReader(source, 0, size))
 }
 
 type ledgerSalvageCommand struct {

@@ -60,11 +60,11 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 	// A successful query makes the client adopt the current members. Without a majority the configured ones serve.
 	fullTimeout := s.Timeout
 	s.Timeout = min(fullTimeout, nodeStatusTimeout)
-	_, majorityErr := s.getNetwork()
+	network, majorityErr := s.getNetwork()
 	answers, err := s.queryLedgerNodes()
 	if majorityErr != nil && slices.ContainsFunc(answers, func(answer *nodeAnswer) bool { return answer.status.GetServing() }) {
 		s.Timeout = fullTimeout // The query had no time to fail over from a silent node.
-		_, majorityErr = s.getNetwork()
+		network, majorityErr = s.getNetwork()
 		answers, err = s.queryLedgerNodes()
 	}
 	if err != nil {
@@ -74,6 +74,9 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 		if answers, err = s.addRemovedParticipants(answers); err != nil {
 			return err
 		}
+		for _, answer := range answers {
+			answer.isRemoved = !slices.ContainsFunc(network.Members, func(member *apiv1.LedgerMember) bool { return member.Id == answer.member.Id })
+		}
 	}
 	forkErr := s.markForkedNodes(answers)
 	if err := c.printList(s, output.IterateRecords(describeAll(answers, describeNode))); err != nil {
@@ -82,7 +85,8 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 	return cmp.Or(forkErr, majorityErr)
 }
 
-// addRemovedParticipants also asks each removed member that a serving node still lists as a participant.
+// addRemovedParticipants also asks each removed member that a serving node still lists as a participant. Before
+// rules 5 the client does not know those.
 func (s *session) addRemovedParticipants(answers []*nodeAnswer) ([]*nodeAnswer, error) {
 	for _, answer := range slices.Clone(answers) {
 		for _, participant := range answer.status.GetParticipants() {
@@ -92,7 +96,7 @@ func (s *session) addRemovedParticipants(answers []*nodeAnswer) ([]*nodeAnswer, 
 			if err := s.ledger.SetMembers(append(s.ledger.Members(), participant)); err != nil {
 				return nil, err
 			}
-			answers = append(answers, &nodeAnswer{member: participant, status: s.queryLedgerNode(participant, 0), isRemoved: true})
+			answers = append(answers, &nodeAnswer{member: participant, status: s.queryLedgerNode(participant, 0)})
 		}
 	}
 	slices.SortFunc(answers, func(a, b *nodeAnswer) int { return cmp.Compare(a.member.Id, b.member.Id) })

@@ -121,3 +121,27 @@ func TestLedgerStatusSucceedsBesideASilentNode(t *testing.T) {
 	}
 	commands.Wait()
 }
+
+func (f *fixture) takeBackup(destinationFlag, name string) {
+	f.mustRun("ledger", "backup", destinationFlag, f.getPath(name), "--admin-key", f.getPath("admin.key"))
+}
+
+func TestRepairReadsAnIncrementalBackup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, ledgertest.Config{})
+	f.takeBackup("--directory", "backups")
+	f.StopNode(1)
+	require.NoError(t, os.Truncate(filepath.Join(f.GetDirectory(1), "history", "records"), 0))
+	require.NotZero(t, f.queryObject("ledger", "repair", "--data-directory", f.GetDirectory(1), f.getPath("backups"))["repair_count"])
+	f.StartNode(1)
+	f.mustRun("export", "--out", f.getPath("ledger.export"))
+}
+
+func TestClientsUseAReplacedMemberUntilItsSuccessorHasStarted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, ledgertest.Config{NodeCount: 3})
+	f.ReplaceMemberWithoutStart(3)
+	f.StopNode(1)
+	f.takeBackup("--directory", "backups")
+	require.NotContains(t, f.mustRun("status"), f.GetMember(3).ApiAddress, "it is no member")
+}

@@ -29,6 +29,8 @@ const (
 	roundsAfterFault = 64
 )
 
+var errEquivocation = errors.New("members have signed different histories")
+
 // follow runs until an interrupt, or until it has found a fault.
 func (c *verifyCommand) follow(s *session) error {
 	if _, err := os.Stat(c.Proof); err == nil {
@@ -55,19 +57,21 @@ func (c *verifyCommand) follow(s *session) error {
 		}
 	}
 	tasks, ctx := errgroup.WithContext(s.ctx)
+	var fault error
 	tasks.Go(func() error {
 		err := s.followHistory(ctx, follower, roundsPerPart*roundLength)
 		if ctx.Err() == nil {
+			fault = err
 			_, _ = fmt.Fprintf(s.streams.Error, "%v; comparing the members for %d more rounds\n", err, roundsAfterFault)
 		}
 		_ = retry.Sleep(ctx, roundsAfterFault*roundLength) // An interrupt or a proof ends the wait.
 		return err
 	})
 	tasks.Go(func() error { return s.compareMembers(ctx, roundLength, c.Proof) })
-	if err := tasks.Wait(); s.ctx.Err() == nil {
+	if err := tasks.Wait(); s.ctx.Err() == nil || errors.Is(err, errEquivocation) {
 		return err
 	}
-	return nil
+	return fault // An interrupt clears no finding.
 }
 
 func (s *session) followHistory(ctx context.Context, follower *verifier.Follower, interval time.Duration) error {
@@ -78,8 +82,12 @@ func (s *session) followHistory(ctx context.Context, follower *verifier.Follower
 	}
 	defer func() { _, _ = part.Close(), os.Remove(part.Name()) }()
 	for reportedEpochCount := -1; ; {
-		size, err := s.downloadPart(ctx, follower.NewRequest(), part)
-		if errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrHistoryChanged) && ctx.Err() == nil {
+		request := follower.NewRequest()
+		size, err := s.downloadPart(ctx, request, part)
+		// A node refuses a request only for the records that it names.
+		if errors.Is(err, client.ErrHistoryChanged) || errors.Is(err, client.ErrInvalidRequest) && request.FirstRecordIndex > 0 {
+			return fmt.Errorf("%w: %s", verifier.ErrHistoryChanged, err.Error())
+		} else if errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
 			_, _ = fmt.Fprintln(s.streams.Error, "warning:", err)
 		} else if err != nil {
 			return fmt.Errorf("download the history: %w", err)
@@ -126,7 +134,7 @@ func (s *session) compareMembers(ctx context.Context, interval time.Duration, pr
 			}); err != nil {
 				return err
 			}
-			return errors.Join(s.printEquivocation(s.ledger.NetworkID(), file), fmt.Errorf("members have signed different histories of round %d; the proof is in %s", proof.Round, proofPath))
+			return errors.Join(s.printEquivocation(s.ledger.NetworkID(), file), fmt.Errorf("%w of round %d; the proof is in %s", errEquivocation, proof.Round, proofPath))
 		}
 		if err := retry.Sleep(ctx, interval); err != nil {
 			return err

@@ -87,3 +87,21 @@ func TestWitnessProvesAFork(t *testing.T) {
 	require.Contains(t, printed.String(), "members have signed different histories")
 	require.NotEmpty(t, f.queryObject("verify", f.getPath("fork.proof"))["double_signer_ids"])
 }
+
+func TestInterruptedWitnessStillReportsARollback(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, ledgertest.Config{})
+	f.takeBackup("--out", "ledger.backup")
+	ctx, interrupt := context.WithCancel(f.NewContext())
+	defer interrupt()
+	f.Launch()
+	printed, exitCodes := f.startWitness(ctx)
+	f.WaitUntil("the witness has verified a part", func() bool { return strings.Contains(printed.String(), "settled epochs") })
+	f.WipeNode(1)
+	f.mustRun("ledger", "restore", "--data-directory", f.GetDirectory(1), f.getPath("ledger.backup"))
+	f.StartNode(1)
+	f.WaitUntil("the witness has found the rollback", func() bool { return strings.Contains(printed.String(), "comparing the members") })
+	interrupt()
+	require.Equal(t, 1, <-exitCodes, printed.String())
+	require.Contains(t, printed.String(), "forked or rolled back")
+}

@@ -71,6 +71,19 @@ func ReadFrameInto(buffer []byte, reader io.Reader, index uint64) ([]byte, error
 	return record, nil
 }
 
+// ReadTree returns the tree of the first recordCount frames. After an error it has the records before the bad one.
+func ReadTree(reader io.Reader, recordCount uint64) (*Tree, error) {
+	tree := new(Tree)
+	for tree.GetRecordCount() < recordCount {
+		record, err := ReadFrame(reader, tree.GetRecordCount())
+		if err != nil {
+			return tree, err
+		}
+		tree.Append(record)
+	}
+	return tree, nil
+}
+
 // ReadBytes grows its buffer as data arrives, so that a false length cannot allocate much more than the input.
 func ReadBytes(reader io.Reader, size int) ([]byte, error) {
 	return readBytesInto(nil, reader, size)

@@ -4,18 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/streamjury/streamjury/internal/ledger/history"
 )
 
 // RepairFromCopy makes a store that is not in use hold the records of expected, and returns the number of parts that it
 // rewrote. It takes each damaged or missing record from a copy of the history, which may itself be damaged elsewhere.
-// openCopy returns its frames from the first record. Nothing is written unless the two together give expected.
-func (s *Store) RepairFromCopy(expected *history.Tree, openCopy func() (io.Reader, error)) (repairCount uint64, err error) {
-	if _, err := s.mergeCopy(expected, openCopy, func(int64, []byte) error { return nil }); err != nil {
+// frames holds its frames from the first record. Nothing is written unless the two together give expected.
+func (s *Store) RepairFromCopy(expected *history.Tree, frames io.ReaderAt) (repairCount uint64, err error) {
+	if _, err := s.mergeCopy(expected, frames, func(int64, []byte) error { return nil }); err != nil {
 		return 0, err
 	}
-	endOffset, err := s.mergeCopy(expected, openCopy, func(offset int64, frame []byte) error {
+	endOffset, err := s.mergeCopy(expected, frames, func(offset int64, frame []byte) error {
 		repairCount++
 		return s.records.writeAt(frame, offset)
 	})
@@ -41,27 +42,22 @@ func (s *Store) RepairFromCopy(expected *history.Tree, openCopy func() (io.Reade
 }
 
 // mergeCopy passes the copy's frame of each damaged record to replace, and returns the size of the frames of expected.
-func (s *Store) mergeCopy(expected *history.Tree, openCopy func() (io.Reader, error), replace func(offset int64, frame []byte) error) (int64, error) {
-	frames, err := openCopy()
-	if err != nil {
-		return 0, err
-	}
+func (s *Store) mergeCopy(expected *history.Tree, frames io.ReaderAt, replace func(offset int64, frame []byte) error) (int64, error) {
 	var merged history.Tree
-	var offset, copyOffset int64
+	var offset int64
 	for reader := s.newRecordReader(0); merged.GetRecordCount() < expected.GetRecordCount(); {
 		index := merged.GetRecordCount()
 		record, storedErr := history.ReadFrame(reader, index)
 		if storedErr != nil {
-			_, _ = io.CopyN(io.Discard, frames, offset-copyOffset) // history.ReadFrame reports a copy that is too short.
-			if record, err = history.ReadFrame(frames, index); err != nil {
+			var err error
+			if record, err = history.ReadFrame(io.NewSectionReader(frames, offset, math.MaxInt64-offset), index); err != nil {
 				return 0, fmt.Errorf("found no intact copy of record %d: %w; the stored one: %w", index, err, storedErr)
 			}
 			frame := history.AppendFrame(nil, index, record)
 			if err := replace(offset, frame); err != nil {
 				return 0, err
 			}
-			copyOffset = offset + int64(len(frame))
-			reader = s.newRecordReader(copyOffset)
+			reader = s.newRecordReader(offset + int64(len(frame)))
 		}
 		merged.Append(record)
 		offset += int64(len(record) + history.FrameOverhead)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -269,4 +270,20 @@ func TestMissingColdDirectoryMattersOnlyWithAColdSegment(t *testing.T) {
 	require.NoError(t, createDatedStore(t, fileSystem).Compact(t.Context(), historystore.Retention{SegmentBytes: testRetention.SegmentBytes}, 0))
 	require.NoError(t, historystore.WriteFile(fileSystem, "/history/"+listFiles(t, fileSystem, "/history", "layout", "")[0], []byte("/damaged")))
 	require.NoError(t, openStore(t, fileSystem).CheckColdDirectory(), "the scrubber would pause for good")
+}
+
+func TestReadOnlyStoreWritesNothing(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	require.NoError(t, compactStore(t, createDatedStore(t, fileSystem)))
+	// A crash has left a second form of a segment, which a writable store removes.
+	name := listFiles(t, fileSystem, "/history", "records", ".zst")[0]
+	require.NoError(t, historystore.WriteFile(fileSystem, "/history/"+strings.TrimSuffix(name, ".zst")+".cold", nil))
+	store := openStore(t, historystore.ReadOnlyFS{FS: errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+			return syscall.EROFS
+		}
+		return nil
+	}))})
+	require.NoError(t, store.Rewind(buildDatedTree(datedRecordCount)))
+	requireDatedRecords(t, store, 0)
 }

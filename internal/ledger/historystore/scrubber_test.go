@@ -124,7 +124,7 @@ func TestRepairFromACopyTakesOnlyTheDamagedRecords(t *testing.T) {
 	overwriteByte(t, fileSystem, "records", 2000)
 	frames[1000] ^= 1
 	repair := func(frames []byte) error {
-		_, err := openStore(t, fileSystem).RepairFromCopy(buildTree(100), func() (io.Reader, error) { return bytes.NewReader(frames), nil })
+		_, err := openStore(t, fileSystem).RepairFromCopy(buildTree(100), bytes.NewReader(frames))
 		return err
 	}
 	damaged := readStoreFile(t, fileSystem, "records")

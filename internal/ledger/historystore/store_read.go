@@ -27,6 +27,13 @@ func (s *Store) GetRecordCount() uint64 {
 	return s.tree.GetRecordCount()
 }
 
+// GetFrameBytes returns the uncompressed size of all records in a backup or an export.
+func (s *Store) GetFrameBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.records.getSize()
+}
+
 // GetTree returns a copy of the tree of all records.
 func (s *Store) GetTree() history.Tree {
 	s.mutex.Lock()

@@ -2,7 +2,6 @@ package historystore_test
 
 import (
 	"bytes"
-	"io"
 	"syscall"
 	"testing"
 
@@ -54,7 +53,7 @@ func TestUnreadableBlockIsRepaired(t *testing.T) {
 		createStore(t, fileSystem, recordCount)
 		frames, store := readStoreFile(t, fileSystem, "records"), openStore(t, badBlockFS{fileSystem})
 		if isOffline {
-			_, err := store.RepairFromCopy(buildTree(recordCount), func() (io.Reader, error) { return bytes.NewReader(frames), nil })
+			_, err := store.RepairFromCopy(buildTree(recordCount), bytes.NewReader(frames))
 			require.NoError(t, err)
 		} else {
 			require.NoError(t, store.Rewind(buildTree(recordCount)))

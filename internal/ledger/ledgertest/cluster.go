@@ -231,6 +231,13 @@ func (c *Cluster) WipeNode(id protocol.ReplicaID) {
 // ReplaceMember starts a new node and makes it a member in place of removedID, which may be 0. The removed node keeps
 // running. Only running nodes approve. It does not wait for the new beacon key.
 func (c *Cluster) ReplaceMember(removedID protocol.ReplicaID) protocol.ReplicaID {
+	addedID := c.ReplaceMemberWithoutStart(removedID)
+	c.StartNode(addedID)
+	return addedID
+}
+
+// ReplaceMemberWithoutStart is ReplaceMember, but leaves the new node stopped.
+func (c *Cluster) ReplaceMemberWithoutStart(removedID protocol.ReplicaID) protocol.ReplicaID {
 	added := c.createNode()
 	change := &apiv1.ChangeLedgerMembers{Add: added.member, RemoveId: uint64(removedID)}
 	for _, approver := range c.nodes {
@@ -242,7 +249,6 @@ func (c *Cluster) ReplaceMember(removedID protocol.ReplicaID) protocol.ReplicaID
 	network, err := c.Client.GetNetwork(c.NewContext())
 	require.NoError(c.t, err)
 	added.knownMembers = network.Members
-	c.StartNode(protocol.ReplicaID(added.member.Id))
 	return protocol.ReplicaID(added.member.Id)
 }
 

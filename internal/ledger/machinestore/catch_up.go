@@ -66,7 +66,8 @@ type catchUp struct {
 	ledger *machine.Machine
 	store  *historystore.Store
 	// unconfirmedKey is the beacon key of a signed state until a reveal has been replayed on it; see proof.OpenSignedState.
-	unconfirmedKey []byte
+	unconfirmedKey    []byte
+	finalRulesVersion uint32
 	// confirm, unless nil, must accept the stored records before they count as progress.
 	confirm func(*replica.Head) error
 	// unsavedBytes and uncompactedBytes count the records since the last saveProgress and the last compaction.
@@ -133,6 +134,8 @@ func readProgress(config Config, store *historystore.Store) (_ *machine.Machine,
 	stored, err = history.NewTree(tree.RecordCount, tree.SubtreeHashes)
 	return ledger, stored, err
 }
+
+func (c *catchUp) SetFinalVersion(rulesVersion uint32) { c.finalRulesVersion = rulesVersion }
 
 // UseSignedState serves only an empty machine, because the records before the state are stored before their root is checked.
 func (c *catchUp) UseSignedState(encoded []byte) {
@@ -229,7 +232,7 @@ func (c *catchUp) countRecords(records [][]byte) error {
 	segmentBytes := c.config.Retention.GetSegmentBytes()
 	if c.uncompactedBytes >= segmentBytes {
 		c.uncompactedBytes = 0
-		c.config.compactReceived(c.store, c.ledger)
+		c.config.compactReceived(c.store, c.ledger, c.finalRulesVersion)
 	}
 	if c.unsavedBytes < segmentsPerProgress*segmentBytes {
 		return nil
@@ -271,19 +274,16 @@ func (c *catchUp) ReadFullSnapshot(input io.Reader) error {
 	} else if !isHeld {
 		return c.Discard()
 	}
+	c.finalRulesVersion = claimed.GetState().GetRulesVersion()
 	return c.ReadRecords(source, getHead(claimed.GetTree()))
 }
 
 // skipHeldRecords reads as many frames, from the first, as the store has records, and reports whether they are the same.
 func (c *catchUp) skipHeldRecords(source io.Reader) (bool, error) {
-	var skipped history.Tree
 	held := c.store.GetTree()
-	for skipped.GetRecordCount() < held.GetRecordCount() {
-		record, err := history.ReadFrame(source, skipped.GetRecordCount())
-		if err != nil {
-			return false, fmt.Errorf("record %d: %w", skipped.GetRecordCount(), err)
-		}
-		skipped.Append(record)
+	skipped, err := history.ReadTree(source, held.GetRecordCount())
+	if err != nil {
+		return false, fmt.Errorf("record %d: %w", skipped.GetRecordCount(), err)
 	}
 	return skipped.GetRootHash() == held.GetRootHash(), nil
 }

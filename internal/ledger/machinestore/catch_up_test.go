@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/attestation"
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
@@ -288,4 +289,25 @@ func TestSignedStateIsNotInstalledWithoutALaterReveal(t *testing.T) {
 	require.ErrorContains(t, catchUp.Save(io.Discard), "reveals no round")
 	require.NoError(t, catchUp.Close())
 	require.Zero(t, runCatchUp(t, receiver, ledger.Machine))
+}
+
+func TestCatchUpCreatesSegmentsOnlyForAHistoryThatEndsUnderRules4(t *testing.T) {
+	ledger := machinetest.NewLedgerWithRules(t, time.Minute, 3, vfs.NewMem(), "/history")
+	for range 100 {
+		ledger.RunRound()
+	}
+	for finalVersion, expectsSegments := range map[uint32]bool{0: false, 3: false, 4: true} {
+		fileSystem := vfs.NewMem()
+		receiver, err := machinestore.Open(machinestore.Config{
+			Genesis: ledger.Genesis, FS: fileSystem, Directory: "/history", Retention: historystore.Retention{SegmentBytes: 4096},
+		})
+		require.NoError(t, err)
+		require.NoError(t, receiver.Reset())
+		catchUp, _, frames := startCatchUp(t, receiver, ledger.Machine)
+		catchUp.SetFinalVersion(finalVersion)
+		require.NoError(t, catchUp.ReadRecords(frames, ledger.GetHead()))
+		_, err = fileSystem.Stat("/history/layout-4096.v1")
+		require.Equal(t, expectsSegments, err == nil, "final version %d", finalVersion)
+		require.NoError(t, receiver.Close())
+	}
 }

@@ -13,9 +13,10 @@ import (
 const SegmentRulesVersion = 4
 
 // compactReceived keeps a long catch-up or restore within the retention, so it needs no more disk than a running node. It
-// ignores a failure, which loses nothing, and which the node's own compaction reports.
-func (c Config) compactReceived(store *historystore.Store, ledger *machine.Machine) {
-	if c.Retention != (historystore.Retention{}) || ledger.GetState().GetRulesVersion() >= SegmentRulesVersion {
+// ignores a failure, which loses nothing, and which the node's own compaction reports. finalRulesVersion is that of the
+// history's end if ledger is not there yet, or 0.
+func (c Config) compactReceived(store *historystore.Store, ledger *machine.Machine, finalRulesVersion uint32) {
+	if max(finalRulesVersion, ledger.GetState().GetRulesVersion()) >= SegmentRulesVersion {
 		_ = store.Compact(context.Background(), c.Retention, ledger.GetState().GetTime())
 	}
 }

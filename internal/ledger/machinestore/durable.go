@@ -244,7 +244,7 @@ func (m *Machine) Restore(input io.Reader) error {
 		return err
 	}
 	if _, err = reader.Peek(1); err == nil || restored.GetRecordCount() == 0 {
-		compact := func() { m.config.compactReceived(m.store, restored) }
+		compact := func() { m.config.compactReceived(m.store, restored, 0) }
 		err = m.store.ReplaceRecords(&compactingReader{source: reader, compact: compact, intervalBytes: m.config.Retention.GetSegmentBytes()}, restored.GetTree())
 	} else if errors.Is(err, io.EOF) {
 		err = m.store.Rewind(restored.GetTree())

@@ -37,7 +37,8 @@ func UpdateBackup(config Config, source BackupSource) (_ HistorySummary, err err
 		return HistorySummary{}, err
 	}
 	update := backup.startCatchUp()
-	update.confirm = source.Confirm
+	// No release without segments reads a backup directory.
+	update.confirm, update.finalRulesVersion = source.Confirm, SegmentRulesVersion
 	held, err := update.Open()
 	if err != nil {
 		return HistorySummary{}, err

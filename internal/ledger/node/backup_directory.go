@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 )
@@ -42,20 +44,43 @@ func UpdateBackupDirectory(
 	}})
 }
 
-// OpenBackupDirectory returns the incremental backup in directory as a backup file, which can seek only to its start.
-func OpenBackupDirectory(initial *apiv1.Genesis, directory string) (io.ReadSeekCloser, error) {
+// readBackupDirectory calls read with the configuration that opens the incremental backup in directory without any write.
+func readBackupDirectory(initial *apiv1.Genesis, directory string, read func(machinestore.Config) error) error {
 	config := getBackupConfig(initial, directory)
 	if _, err := os.Stat(config.Directory); err != nil {
-		return nil, fmt.Errorf("%s is not the directory of a backup: %w", directory, err)
+		return fmt.Errorf("%s is not the directory of a backup: %w", directory, err)
+	}
+	lock, err := lockForReading(vfs.Default, directory)
+	if err != nil {
+		return err
+	} else if lock != nil {
+		defer lock.Close()
+	}
+	config.FS = historystore.ReadOnlyFS{FS: vfs.Default}
+	return read(config)
+}
+
+// OpenBackupDirectory returns the incremental backup in directory as a backup file, which can seek only to its start.
+func OpenBackupDirectory(initial *apiv1.Genesis, directory string) (io.ReadSeekCloser, error) {
+	if err := readBackupDirectory(initial, directory, func(machinestore.Config) error { return nil }); err != nil {
+		return nil, err
 	}
 	return &pipedReader{write: func(writer io.Writer) error {
-		lock, err := lockDirectory(vfs.Default, directory)
+		return readBackupDirectory(initial, directory, func(config machinestore.Config) error { return machinestore.WriteBackupFile(config, writer) })
+	}}, nil
+}
+
+// RepairFromBackupDirectory is RepairDirectory for an incremental backup, which may itself be damaged elsewhere.
+func RepairFromBackupDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, backupDirectory string) (repairCount uint64, _ error) {
+	err := readBackupDirectory(initial, backupDirectory, func(config machinestore.Config) error {
+		backup, err := historystore.OpenStore(config.FS, config.Directory)
 		if err != nil {
 			return err
 		}
-		defer lock.Close()
-		return machinestore.WriteBackupFile(config, writer)
-	}}, nil
+		repairCount, err = repairFromFrames(initial, dataDirectory, logger, func(*historystore.Store) io.ReaderAt { return backup.GetFrames() })
+		return errors.Join(err, backup.Close())
+	})
+	return repairCount, err
 }
 
 // pipedReader returns the output of write, which it starts at the first Read, and again after a Seek.

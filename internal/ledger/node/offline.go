@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -106,11 +107,13 @@ func SalvageDirectory(
 			logger.Warn("only the history's records can be salvaged, without later entries of the log", "cause", err)
 		} else if holdsRecords {
 			logger.Info("the records are taken from the snapshot", "record_count", expected.GetRecordCount())
-		} else if _, err := ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return bytes.NewReader(nil), nil }); err != nil {
+		} else if _, err := ledger.GetHistory().RepairFromCopy(expected, bytes.NewReader(nil)); err != nil {
 			return fmt.Errorf("the history is damaged: %w; run 'ledger repair' first, or move %s away to salvage only the records before the damage",
 				err, filepath.Join(dataDirectory, replicaDirectoryName))
 		}
-		return ledger.Salvage(log, logger, backup)
+		return ledger.Salvage(log, logger, &checkedWriter{backup, sync.OnceValue(func() error {
+			return checkFreeSpace(vfs.Default, scratchDirectory, ledger.GetHistory().GetFrameBytes())
+		})})
 	})
 }
 
@@ -166,7 +169,16 @@ type RepairSource interface {
 
 // RepairDirectory rewrites the damaged records of a stopped node from source, a backup, an export or the history/records
 // file of another node. It returns the number of damaged parts.
-func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source RepairSource) (repairCount uint64, err error) {
+func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source RepairSource) (repairCount uint64, _ error) {
+	return repairFromFrames(initial, dataDirectory, logger, func(store *historystore.Store) io.ReaderAt {
+		return openFrames(initial, io.NewSectionReader(zeroingReader{source, logger}, 0, source.Size()), store)
+	})
+}
+
+// repairFromFrames passes the damaged store to getFrames.
+func repairFromFrames(
+	initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, getFrames func(*historystore.Store) io.ReaderAt,
+) (repairCount uint64, err error) {
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return 0, err
 	}
@@ -180,10 +192,7 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)
 		}
-		frames := openFrames(initial, io.NewSectionReader(zeroingReader{source, logger}, 0, source.Size()), ledger.GetHistory())
-		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) {
-			return io.NewSectionReader(frames, 0, frames.Size()), nil
-		})
+		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, getFrames(ledger.GetHistory()))
 		if err != nil && holdsRecords {
 			return fmt.Errorf("%w; the directory needs no repair, because a start and 'ledger salvage' take these records from its snapshot", err)
 		}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -69,4 +70,23 @@ func TestWipedNodeRecoversWhileItsPeersOfferASignedState(t *testing.T) {
 	l.Fund(l.account, 7)
 	l.requireBalance(77, 3)
 	requireValidExport(t, l.Cluster, 3)
+}
+
+func TestExportStartsAtAStateOfASmallerLedger(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Second})
+	forEachNode(func(id protocol.ReplicaID) {
+		l.WaitUntil("the node has saved two states", func() bool {
+			paths, err := filepath.Glob(filepath.Join(l.GetDirectory(id), "states", "*[0-9]"))
+			return err == nil && len(paths) >= 2
+		})
+	}, 1, 2)
+	since := time.Now()
+	for range 2 {
+		l.WaitUntilServing(l.ReplaceMember(0))
+	}
+	l.StopNode(3)
+	var export bytes.Buffer
+	require.NoError(t, l.Client.ExportSince(l.NewContext(), since, &export))
+	_, err := verifier.Verify(t.Context(), &export, verifier.Options{GenesisHash: l.Client.NetworkID(), From: since})
+	require.NoError(t, err)
 }

@@ -23,6 +23,7 @@ func (s *service) GetNetwork(ctx context.Context, _ *apiv1.GetNetworkRequest) (*
 			Status:          ledger.GetStatus(),
 			Parameters:      ledger.GetParameters(),
 			Members:         ledger.GetLedgerMembers(),
+			LeavingMembers:  s.ledger.listLeavingMembers(),
 			Name:            ledger.GetGenesis().Name,
 			BeaconPublicKey: beacon.GetPublicKey(s.ledger.GetMachine().GetBeaconState()),
 			Lineages:        s.ledger.GetMachine().ListLineages(),

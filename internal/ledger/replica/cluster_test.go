@@ -103,6 +103,8 @@ func (c *listCatchUp) ReadFullSnapshot(source io.Reader) error {
 	return c.ReadRecords(source, nil)
 }
 
+func (c *listCatchUp) SetFinalVersion(uint32) {}
+
 func (c *listCatchUp) UseSignedState([]byte) {}
 
 func (c *listCatchUp) Discard() error { return replica.ErrBadTransfer }

@@ -58,6 +58,8 @@ type StateMachine interface {
 type CatchUp interface {
 	// Open comes first, and returns the records that are held, by the StateMachine or from an earlier CatchUp.
 	Open() (*Head, error)
+	// SetFinalVersion takes the machine version that the sender's state requires, or 0. No older release can run the result.
+	SetFinalVersion(machineVersion uint32)
 	// UseSignedState takes the content of a SignedState, and ignores one that is invalid or of no use.
 	UseSignedState(encoded []byte)
 	// ReadRecords continues with the output of a peer's WriteRecords, up to end.

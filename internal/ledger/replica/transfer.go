@@ -32,10 +32,14 @@ type Head = replicapb.StateDigest
 type TransferEnd struct {
 	Metadata consensus.SnapshotMetadata
 	Head     *Head
+	// MachineVersion is that of the state's Requirements.
+	MachineVersion uint32
 }
 
 // GetTransferEnd describes the state after the last task.
-func (a *Applier) GetTransferEnd() TransferEnd { return TransferEnd{a.applied, a.machine.GetHead()} }
+func (a *Applier) GetTransferEnd() TransferEnd {
+	return TransferEnd{a.applied, a.machine.GetHead(), a.machine.GetRequirements().MachineVersion}
+}
 
 // SendRecords writes the records after the receiver's head. It continues while it gains on getEnd, so that however long a
 // transfer takes, it ends at a position from which the log continues. signed may be nil.
@@ -55,7 +59,7 @@ func SendRecords(writer io.Writer, machine StateMachine, head *Head, signed *Sig
 		if end.Head.RecordCount < sentCount {
 			return fmt.Errorf("the receiver has %d records, and this replica has applied %d", sentCount, end.Head.RecordCount)
 		}
-		step, lag := &replicapb.TransferStep{End: end.Head, SignedState: signedState}, end.Head.RecordCount-sentCount
+		step, lag := &replicapb.TransferStep{End: end.Head, SignedState: signedState, MachineVersion: end.MachineVersion}, end.Head.RecordCount-sentCount
 		if lag == 0 || lag >= previousLag {
 			step.Position, step.Membership, step.Lineage = end.Metadata.Position.Encode(), end.Metadata.Membership, end.Metadata.Lineage
 		}
@@ -95,6 +99,7 @@ func receiveRecords(source *bufio.Reader, catchUp CatchUp) (metadata consensus.S
 		if step.IsOtherHistory {
 			return metadata, catchUp.Discard()
 		}
+		catchUp.SetFinalVersion(step.MachineVersion)
 		if len(step.SignedState) > 0 {
 			catchUp.UseSignedState(step.SignedState)
 		}

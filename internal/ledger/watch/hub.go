@@ -6,6 +6,7 @@
 package watch
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
@@ -43,6 +44,7 @@ type Hub struct {
 	// timeline starts at the last Reset or later, and ascends. Only a version that it covers can be resumed.
 	timeline        []timelinePoint
 	membersVersion  uint64
+	leavingMembers  []*apiv1.LedgerMember
 	resetVersion    uint64
 	relayVersions   versionTable[protocol.RelayID]
 	streamVersions  versionTable[protocol.StreamID]
@@ -117,6 +119,15 @@ func (h *Hub) Record(version uint64, changes *state.Changes, events []*apiv1.Eve
 		h.watchers.wakeAll()
 	default:
 		h.wakeAffected(changes)
+	}
+}
+
+// SetLeavingMembers follows Reset or Record with the removed members that watchers must still contact. The caller holds the
+// state's write lock.
+func (h *Hub) SetLeavingMembers(members []*apiv1.LedgerMember) {
+	if !slices.EqualFunc(h.leavingMembers, members, (*apiv1.LedgerMember).EqualVT) {
+		h.leavingMembers, h.membersVersion = members, h.version
+		h.watchers.wakeAll()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
@@ -109,7 +110,7 @@ func (w *Watcher) beginUpdate() (*apiv1.WatchUpdate, []protocol.StreamID) {
 	isStale := func(version uint64) bool { return update.ReplacesAll || version > known }
 
 	if isStale(hub.membersVersion) {
-		update.Members = hub.state.GetLedgerMembers()
+		update.Members = rpc.ListContacts(hub.state.GetLedgerMembers(), hub.leavingMembers)
 	}
 	if isStale(hub.relayVersions.get(current.relayID)) {
 		update.Relay = hub.state.GetRelay(current.relayID)

@@ -864,9 +864,11 @@ type TransferStep struct {
 	// Alone: the sender's history does not begin with the recipient's records.
 	IsOtherHistory bool `protobuf:"varint,5,opt,name=is_other_history,json=isOtherHistory,proto3" json:"is_other_history,omitempty"`
 	// In the first step: a state that a majority has attested. The recipient need not replay the records before it.
-	SignedState   []byte `protobuf:"bytes,6,opt,name=signed_state,json=signedState,proto3" json:"signed_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignedState []byte `protobuf:"bytes,6,opt,name=signed_state,json=signedState,proto3" json:"signed_state,omitempty"`
+	// The machine version that the state at end requires; 0 from an older release.
+	MachineVersion uint32 `protobuf:"varint,7,opt,name=machine_version,json=machineVersion,proto3" json:"machine_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransferStep) Reset() {
@@ -939,6 +941,13 @@ func (x *TransferStep) GetSignedState() []byte {
 		return x.SignedState
 	}
 	return nil
+}
+
+func (x *TransferStep) GetMachineVersion() uint32 {
+	if x != nil {
+		return x.MachineVersion
+	}
+	return 0
 }
 
 // ForkEvidence states that the sender has stopped because its log is a fork.
@@ -1674,7 +1683,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\rsends_records\x18n \x01(\bR\fsendsRecords\x12'\n" +
 	"\x0fclaim_signature\x18q \x01(\fR\x0eclaimSignature\x12R\n" +
 	"\x12held_introductions\x18r \x03(\v2#.streamjury.replica.v1.IntroductionR\x11heldIntroductionsB\x06\n" +
-	"\x04body\"\xcb\x02\n" +
+	"\x04body\"\xf4\x02\n" +
 	"\fTransferStep\x124\n" +
 	"\x03end\x18\x01 \x01(\v2\".streamjury.replica.v1.StateDigestR\x03end\x12;\n" +
 	"\bposition\x18\x02 \x01(\v2\x1f.streamjury.replica.v1.PositionR\bposition\x12A\n" +
@@ -1683,7 +1692,8 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"membership\x128\n" +
 	"\alineage\x18\x04 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x12(\n" +
 	"\x10is_other_history\x18\x05 \x01(\bR\x0eisOtherHistory\x12!\n" +
-	"\fsigned_state\x18\x06 \x01(\fR\vsignedState\"x\n" +
+	"\fsigned_state\x18\x06 \x01(\fR\vsignedState\x12'\n" +
+	"\x0fmachine_version\x18\a \x01(\rR\x0emachineVersion\"x\n" +
 	"\fForkEvidence\x12=\n" +
 	"\amissing\x18\x01 \x01(\v2#.streamjury.replica.v1.IntroductionR\amissing\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"M\n" +

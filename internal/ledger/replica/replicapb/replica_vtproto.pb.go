@@ -364,6 +364,7 @@ func (m *TransferStep) CloneVT() *TransferStep {
 	r.Membership = m.Membership.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
 	r.IsOtherHistory = m.IsOtherHistory
+	r.MachineVersion = m.MachineVersion
 	if rhs := m.SignedState; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1201,6 +1202,9 @@ func (this *TransferStep) EqualVT(that *TransferStep) bool {
 		return false
 	}
 	if string(this.SignedState) != string(that.SignedState) {
+		return false
+	}
+	if this.MachineVersion != that.MachineVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2349,6 +2353,11 @@ func (m *TransferStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachineVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MachineVersion))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.SignedState) > 0 {
 		i -= len(m.SignedState)
 		copy(dAtA[i:], m.SignedState)
@@ -3392,6 +3401,9 @@ func (m *TransferStep) SizeVT() (n int) {
 	l = len(m.SignedState)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MachineVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MachineVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5577,6 +5589,25 @@ func (m *TransferStep) UnmarshalVT(dAtA []byte) error {
 				m.SignedState = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineVersion", wireType)
+			}
+			m.MachineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MachineVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
