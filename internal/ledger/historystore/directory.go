@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ func openDirectory(fileSystem vfs.FS, path string) (*storeDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.Sort(fileNames)
 	stored, err := d.readLayout(fileNames)
 	if err != nil {
 		return nil, err

@@ -48,7 +48,10 @@ func (f *segmentedFile) writePrefix(target extent) error {
 		}
 	}
 	stored, _ := f.getSegment(target.index)
+	// An unsynced tail could be torn, and would then hide the compressed form.
 	if _, err := stored.prefix.file.WriteAt(target.data, target.offset); err != nil {
+		return err
+	} else if err := stored.prefix.file.Sync(); err != nil {
 		return err
 	}
 	stored.prefix.size = max(stored.prefix.size, target.offset+int64(len(target.data)))
@@ -101,7 +104,7 @@ func (f *segmentedFile) completePrefix(index int64) error {
 	if stored.prefix.size < f.segmentBytes {
 		return nil
 	}
-	if err := stored.prefix.file.Sync(); err != nil {
+	if err := stored.prefix.file.Sync(); err != nil { // An earlier run may have ended before its sync.
 		return err
 	}
 	if err := f.fs.Rename(f.getPrefixPath(index, stored.digest), f.getPath(f.formatName(index, segment{}))); err != nil {

@@ -2,11 +2,13 @@ package historystore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -286,12 +288,15 @@ func (f *segmentedFile) visitPlainFiles(visit func(vfs.File) error) error {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	err := visit(f.first)
-	for _, stored := range f.segments {
-		if stored.plain != nil {
-			err = errors.Join(err, visit(stored.plain))
-		} else if stored.prefix.file != nil {
-			err = errors.Join(err, visit(stored.prefix.file))
+	var openIndexes []int64
+	for index, stored := range f.segments {
+		if stored.plain != nil || stored.prefix.file != nil {
+			openIndexes = append(openIndexes, index)
 		}
+	}
+	slices.Sort(openIndexes) // A simulated disk fails at the same file in each run.
+	for _, index := range openIndexes {
+		err = errors.Join(err, visit(cmp.Or(f.segments[index].plain, f.segments[index].prefix.file)))
 	}
 	return err
 }

@@ -1,9 +1,11 @@
 package ledgersim
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -12,12 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
 	replicaDirectory = "/replica"
 	historyDirectory = "/history"
+	coldDirectory    = "/cold"
 )
 
 // disk is one node's file system. It tracks which data and directory entries are synced.
@@ -27,15 +31,34 @@ type disk struct {
 	// writesUntilFailure counts down to a write operation that fails, like every later one; 0 means never.
 	writesUntilFailure int
 	hasFailed          bool
+	// readFault is nil while every read succeeds. hasReadFailed is true once one has failed for the current process.
+	readFault     *readFault
+	hasReadFailed bool
+	// checkCopies belongs to readFault. A later repair could hide a loss, so each one is followed by that check.
+	checkCopies func()
+	// damageCount counts the faults that have destroyed stored data.
+	damageCount int
 }
 
-func newDisk(w *world) *disk { return &disk{world: w, files: vfs.NewCrashableMem()} }
+func newDisk(w *world) *disk {
+	d := &disk{world: w, files: vfs.NewCrashableMem()}
+	if w.hasRetention() {
+		w.requireNoError(d.files.MkdirAll(coldDirectory, 0o700))
+		d.files = d.copyFiles()
+	}
+	return d
+}
 
 // mount returns the file system for one process.
 func (d *disk) mount() vfs.FS {
-	d.hasFailed = false
+	d.hasFailed, d.hasReadFailed = false, false
 	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
+		if operation.Kind == errorfs.OpFileClose {
+			return nil
+		} else if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			if d.drawReadError(operation.Path) {
+				return syscall.EIO
+			}
 			return nil
 		}
 		if d.writesUntilFailure > 0 {
@@ -75,6 +98,7 @@ func (d *disk) losePower() {
 
 // corruptFile flips a bit in one file, truncates it or removes it.
 func (d *disk) corruptFile() {
+	d.damageCount++
 	paths := d.listFiles()
 	if len(paths) == 0 {
 		return
@@ -128,12 +152,14 @@ func (d *disk) writeFile(path string, content []byte) {
 
 // rollBack replaces the files with a copy of image.
 func (d *disk) rollBack(image *vfs.MemFS) {
+	d.damageCount++
 	d.files = image
 	d.files = d.copyFiles()
 }
 
 // flipBit alters a file in place, as the medium does under a running process.
 func (d *disk) flipBit(path string, offset int64) {
+	d.damageCount++
 	file, err := d.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	d.world.requireNoError(err)
 	content := make([]byte, 1)
@@ -142,14 +168,18 @@ func (d *disk) flipBit(path string, offset int64) {
 	d.world.requireNoError(errors.Join(readErr, err, file.Sync(), file.Close()))
 }
 
-// computeHistoryRoot reads the first recordCount records from the file itself.
+// computeHistoryRoot reads the first recordCount records from the files themselves.
 func (d *disk) computeHistoryRoot(recordCount uint64) (protocol.Hash, error) {
-	content, err := readFile(d.files, historyDirectory+"/records")
-	var tree history.Tree
-	for reader := bytes.NewReader(content); err == nil && tree.GetRecordCount() < recordCount; {
-		var record []byte
-		record, err = history.ReadFrame(reader, tree.GetRecordCount())
-		tree.Append(record)
-	}
+	tree, err := d.readHistory(d.files, recordCount)
 	return tree.GetRootHash(), err
+}
+
+// readHistory returns the tree of the records in image before the first bad one, up to maxCount.
+func (d *disk) readHistory(image vfs.FS, maxCount uint64) (*history.Tree, error) {
+	store, err := historystore.OpenStore(historystore.ReadOnlyFS{FS: image}, historyDirectory)
+	if err != nil {
+		return new(history.Tree), err
+	}
+	defer store.Close()
+	return history.ReadTree(bufio.NewReader(io.NewSectionReader(store.GetFrames(), 0, math.MaxInt64)), maxCount)
 }

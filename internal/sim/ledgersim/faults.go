@@ -62,6 +62,9 @@ func newFaultInjector(w *world) *faultInjector {
 			f.enabled = append(f.enabled, fault)
 		}
 	}
+	if w.hasRetention() {
+		f.enabled = append(f.enabled, f.failReads, f.failReads, f.failReads)
+	}
 	f.scheduleUpgrade()
 	if f.onlyGrows {
 		f.scheduleGrowth()
@@ -97,7 +100,7 @@ func (f *faultInjector) startExclusiveFault(isActive func() bool) {
 	f.partitionCount++
 	f.world.network.isBlocked, f.separatedSide = nil, nil
 	for _, n := range f.world.nodes {
-		n.disk.writesUntilFailure = 0
+		n.disk.writesUntilFailure, n.disk.readFault = 0, nil
 	}
 }
 
@@ -115,7 +118,7 @@ func (f *faultInjector) stop() {
 	f.partitionCount++
 	f.world.network.heal()
 	for _, n := range f.world.nodes {
-		n.disk.writesUntilFailure, n.clockOffset = 0, 0
+		n.disk.writesUntilFailure, n.disk.readFault, n.clockOffset = 0, nil, 0
 		n.endClone()
 		if n.disk.hasFailed || n.maxRulesVersion < state.MaxRulesVersion {
 			n.kill()
@@ -320,7 +323,7 @@ func (f *faultInjector) damageOldHistory() {
 	for _, n := range w.listMembers() {
 		// The hash of a record with an odd index is never the one that a start depends on.
 		index := w.random.Uint64N(recordCount) | 1
-		if index >= recordCount || f.damagedRecords[index] || n.process.machine.GetHistory().Sync() != nil {
+		if index >= recordCount || f.damagedRecords[index] || n.disk.hasSegments() || n.process.machine.GetHistory().Sync() != nil {
 			continue
 		}
 		f.damagedRecords[index] = true

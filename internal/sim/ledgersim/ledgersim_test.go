@@ -41,7 +41,7 @@ func TestSeeds(t *testing.T) {
 		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "transfer interrupted", "key rotation completed",
 		"restore", "lossless restore", "start on an abandoned lineage", "clone", "process superseded", "latent damage",
 		"record repaired", "step of all clocks", "rules activation", "node downgraded", "forgery", "accusation",
-		"ejection for downtime", "vote forgotten in an open election",
+		"ejection for downtime", "vote forgotten in an open election", "read errors", "read error in a cold directory",
 	} {
 		// Any change to the ledger redraws every seed's faults, so a rare one may first occur in a later seed.
 		for counts[name] == 0 && nextSeed < *firstSeedFlag+maxCoverageSeedCount {

@@ -104,6 +104,18 @@ var mutations = []mutation{
 		"pass.offset, frames)", "pass.offset, frames[:0])", "liveness",
 	},
 	{
+		"unreadable block of a segment becomes zeros", "historystore/segment_prefix.go",
+		"if _, err := writer.Write(block[:count]); err != nil || count < len(block) {", "if _, err := writer.Write(block); err != nil {", "intact copy",
+	},
+	{
+		"unreadable history is corrupt", "machinestore/durable.go",
+		"storage.ErrUnreadable, err)", "replica.ErrCorruptState, errors.Join(storage.ErrUnreadable, err))", "intact copy",
+	},
+	{
+		"unreadable log is corrupt", "replica/storage/record.go",
+		`%w", ErrUnreadable, d.offset`, `%w", ErrCorrupt, d.offset`, "intact copy",
+	},
+	{
 		"ledger follows a step of all clocks", "member/member.go",
 		"now = c.limitStartingClock(input, now, running)", "now = input.WallClock", "ledger time",
 	},

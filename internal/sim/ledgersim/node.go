@@ -105,6 +105,9 @@ func (p *process) start() {
 	p.scheduleTick()
 	p.scheduleRedial()
 	p.scheduleScrub()
+	if p.world.hasRetention() {
+		p.scheduleCompaction()
+	}
 	p.flush()
 }
 
@@ -114,7 +117,7 @@ func (p *process) open() (err error) {
 	if p.store, err = storage.Open(files, replicaDirectory, w.networkID); err != nil {
 		return err
 	}
-	if p.machine, err = machinestore.Open(machinestore.Config{Genesis: w.genesis, Directory: historyDirectory, FS: files, Curve: w.curve}); err != nil {
+	if p.machine, err = machinestore.Open(machinestore.Config{Genesis: w.genesis, Directory: historyDirectory, FS: files, Curve: w.curve, Retention: w.getRetention()}); err != nil {
 		return err
 	}
 	var stored consensus.StoredState

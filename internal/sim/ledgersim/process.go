@@ -3,6 +3,7 @@ package ledgersim
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -254,7 +255,7 @@ func (p *process) hasFinalMembership() bool {
 
 // handleError stops the process, as Replica does on any error of its storage.
 func (p *process) handleError(err error) {
-	if !p.disk.hasFailed {
+	if !p.disk.hasFailed && (!p.disk.hasReadFailed || !errors.Is(err, syscall.EIO)) {
 		p.world.fail("no unexpected error", "node %d: %v", p.node.id, err)
 	}
 	p.world.record("stop after disk failure", "node", p.node.id, "error", err)

@@ -40,6 +40,9 @@ func (p *process) handleRepair(from protocol.ReplicaID, message *apiv1.RepairMes
 			p.handleError(err)
 		} else if isUsed {
 			p.world.record("record repaired", "node", p.node.id, "index", message.RecordIndex)
+			if p.disk.readFault != nil {
+				p.disk.checkCopies()
+			}
 		}
 	} else if message != nil {
 		if answer := p.machine.GetHistory().AnswerRepairRequest(message); answer != nil {

@@ -93,7 +93,10 @@ func (p *process) openTransfer(offer *replicapb.Envelope, send func(*replica.Hea
 			recipient.isCatchingUp = true
 			p.schedule(sendDelay, func() {
 				// Like Replica, the sender survives any error, and the receiver finds the stream incomplete.
-				if _ = send(head, &stream); !w.faults.isStopped && w.drawChance(0.2) {
+				if errors.Is(send(head, &stream), replica.ErrMissingRecords) {
+					p.core.ReportMissingRecords()
+				}
+				if !w.faults.isStopped && w.drawChance(0.2) {
 					stream.Truncate(w.random.IntN(stream.Len() + 1))
 				}
 			})
