@@ -77,8 +77,8 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
-// incompleteError marks a command that lost messages or applied only a part of its changes. It decides the exit code,
-// whatever error or signal ended the command.
+// incompleteError marks a command that lost messages, applied only a part of its changes, or found a fault before an interrupt.
+// It decides the exit code, whatever error or signal ended the command.
 type incompleteError struct{ error }
 
 func (e incompleteError) Unwrap() error { return e.error }

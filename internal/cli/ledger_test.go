@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/platform/keyfile"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
@@ -123,6 +125,8 @@ func TestLedgerStatusSucceedsBesideASilentNode(t *testing.T) {
 }
 
 func (f *fixture) takeBackup(destinationFlag, name string) {
+	seed := f.AdminKey.Seed()
+	f.writeFile("admin.key", fmt.Sprintf(`{"format_version": %d, "public_key": "%s", "seed": "%x"}`, keyfile.FormatVersion, f.AdminKey.Public(), seed[:]))
 	f.mustRun("ledger", "backup", destinationFlag, f.getPath(name), "--admin-key", f.getPath("admin.key"))
 }
 

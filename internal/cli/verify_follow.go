@@ -31,7 +31,7 @@ const (
 
 var errEquivocation = errors.New("members have signed different histories")
 
-// follow runs until an interrupt, or until it has found a fault.
+// follow runs until an interrupt, or until it has found a fault. A later interrupt does not clear that.
 func (c *verifyCommand) follow(s *session) error {
 	if _, err := os.Stat(c.Proof); err == nil {
 		return newUsageError("--proof is %s, which exists", c.Proof)
@@ -68,10 +68,15 @@ func (c *verifyCommand) follow(s *session) error {
 		return err
 	})
 	tasks.Go(func() error { return s.compareMembers(ctx, roundLength, c.Proof) })
-	if err := tasks.Wait(); s.ctx.Err() == nil || errors.Is(err, errEquivocation) {
+	switch err := tasks.Wait(); {
+	case s.ctx.Err() == nil:
 		return err
+	case errors.Is(err, errEquivocation):
+		return incompleteError{err}
+	case fault != nil:
+		return incompleteError{fault}
 	}
-	return fault // An interrupt clears no finding.
+	return nil
 }
 
 func (s *session) followHistory(ctx context.Context, follower *verifier.Follower, interval time.Duration) error {

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
@@ -20,6 +22,9 @@ func (s *service) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsReque
 	if err := s.waitForRecentSeal(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.waitForLedgerTime(ctx, s.estimateMinLeaseTime().UnixMilli()); err != nil {
+		return nil, err
+	}
 	return queryState(ctx, s, func(ledger *state.State) (*apiv1.GetRunLogsResponse, error) {
 		if version := ledger.GetRulesVersion(); version < runlog.RulesVersion {
 			return nil, newError(connect.CodeFailedPrecondition, "publishers need ledger rules %d, and the network has rules %d: the admin must activate them", runlog.RulesVersion, version)
@@ -30,4 +35,10 @@ func (s *service) GetRunLogs(ctx context.Context, request *apiv1.GetRunLogsReque
 		}
 		return response, nil
 	})
+}
+
+// estimateMinLeaseTime bounds the age of the state by the node's own clock, unless the median clock is earlier. After a restart
+// the time of the next seal rests on a majority's clocks alone, and if the leader is needed for that majority, it can lower it.
+func (s *service) estimateMinLeaseTime() time.Time {
+	return s.config.Now().Add(-max(0, s.rounds.status.Load().ClockOffset) - genesis.GetMaxStateAge(s.config.Genesis.Parameters))
 }

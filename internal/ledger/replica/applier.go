@@ -84,7 +84,12 @@ func (a *Applier) applyBatch(batch consensus.CommittedBatch) ([]any, error) {
 	if err != nil {
 		return nil, err
 	}
+	previousVersion := a.machine.GetRequirements().MachineVersion
 	results, err := a.machine.Apply(batch.Index, commands)
+	// The snapshot that carries a new version follows later, and the proposers and peers must not wait for it.
+	if version := a.machine.GetRequirements().MachineVersion; err == nil && version > previousVersion {
+		err = a.store.RecordMachineVersion(version, batch.Index)
+	}
 	if err == nil && len(results) != len(commands) {
 		err = fmt.Errorf("state machine returned %d results for %d commands", len(results), len(commands))
 	}

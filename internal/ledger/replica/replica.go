@@ -123,6 +123,7 @@ func (r *Replica) open() (err error) {
 	if r.store, err = storage.Open(config.FS, config.Directory, config.Network); err != nil {
 		return err
 	}
+	r.store.MaxMachineVersion = config.MachineVersion
 	if err := storage.CheckNotForked(config.FS, config.Directory); err != nil {
 		return err
 	}

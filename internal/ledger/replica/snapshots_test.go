@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -184,4 +185,30 @@ func TestUnreadableMembershipFileFailsTheStart(t *testing.T) {
 		StateMachine: &listMachine{cluster: c},
 	})
 	require.ErrorIs(t, err, storage.ErrUnreadable)
+}
+
+// upgradingMachine requires version 6 after its first command.
+type upgradingMachine struct{ *listMachine }
+
+func (m upgradingMachine) GetRequirements() replica.Requirements {
+	requirements := m.listMachine.GetRequirements()
+	if len(m.getCommands()) > 0 {
+		requirements.MachineVersion, requirements.SnapshotVersion = 6, 7 // The latter postpones the snapshot.
+	}
+	return requirements
+}
+
+func TestAcknowledgedUpgradeIsStoredBeforeItsSnapshot(t *testing.T) {
+	c := newCluster(t, 1)
+	c.configure = func(config *replica.Config) {
+		config.MachineVersion, config.StateMachine = 7, upgradingMachine{c.machines[1]}
+	}
+	c.startAll()
+	c.propose(1, "upgrade", 1)
+	c.cutPower(1)
+	store, err := storage.Open(c.disks[1], directory, testNetwork)
+	require.NoError(t, err)
+	store.MaxMachineVersion = 5
+	_, err = store.Read(slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, errors.Join(err, store.Close()), "requires rules 6")
 }

@@ -1478,13 +1478,16 @@ func (x *FileHeader) GetUnconfirmedRecordCount() uint64 {
 
 // LogRecord replaces the Raft hard state, and every entry from the index of its first entry on.
 type LogRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Vote    uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	Commit  uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Entries []*LogEntry            `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Unless 0, the entry at index commit has raised the required machine version to this, and the record says nothing else. It
+	// has one empty entry, for which a release without this field refuses the log.
+	MachineVersion uint32 `protobuf:"varint,5,opt,name=machine_version,json=machineVersion,proto3" json:"machine_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -1543,6 +1546,13 @@ func (x *LogRecord) GetEntries() []*LogEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogRecord) GetMachineVersion() uint32 {
+	if x != nil {
+		return x.MachineVersion
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -1732,12 +1742,13 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"membership\x18\x04 \x01(\v2!.streamjury.replica.v1.MembershipR\n" +
 	"membership\x128\n" +
 	"\alineage\x18\x05 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x128\n" +
-	"\x18unconfirmed_record_count\x18\x06 \x01(\x04R\x16unconfirmedRecordCount\"\x86\x01\n" +
+	"\x18unconfirmed_record_count\x18\x06 \x01(\x04R\x16unconfirmedRecordCount\"\xaf\x01\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x129\n" +
-	"\aentries\x18\x04 \x03(\v2\x1f.streamjury.replica.v1.LogEntryR\aentries\"z\n" +
+	"\aentries\x18\x04 \x03(\v2\x1f.streamjury.replica.v1.LogEntryR\aentries\x12'\n" +
+	"\x0fmachine_version\x18\x05 \x01(\rR\x0emachineVersion\"z\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +

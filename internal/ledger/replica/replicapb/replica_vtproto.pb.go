@@ -573,6 +573,7 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.Term = m.Term
 	r.Vote = m.Vote
 	r.Commit = m.Commit
+	r.MachineVersion = m.MachineVersion
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*LogEntry, len(rhs))
 		for k, v := range rhs {
@@ -1523,6 +1524,9 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 				return false
 			}
 		}
+	}
+	if this.MachineVersion != that.MachineVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2931,6 +2935,11 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachineVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MachineVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3624,6 +3633,9 @@ func (m *LogRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MachineVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MachineVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6913,6 +6925,25 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineVersion", wireType)
+			}
+			m.MachineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MachineVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,7 @@ type logContent struct {
 	lineage   *replicapb.Lineage
 	hardState consensus.HardState
 	entries   []*raftpb.Entry
+	required  requiredVersion
 }
 
 // decodeLog returns an error that wraps ErrCorrupt together with everything before the first bad record.
@@ -68,6 +69,10 @@ func (c *logContent) applyRecord(payload []byte) error {
 	record := new(replicapb.LogRecord)
 	if err := record.UnmarshalVT(payload); err != nil {
 		return err
+	}
+	if record.MachineVersion > 0 {
+		c.required = requiredVersion{record.MachineVersion, record.Commit}
+		return nil
 	}
 	c.hardState = consensus.HardState{Term: record.Term, Vote: record.Vote, Commit: record.Commit}
 	for _, entry := range record.Entries {

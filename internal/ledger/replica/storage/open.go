@@ -52,32 +52,42 @@ func syncAncestors(filesystem vfs.FS, path string) error {
 // Load returns the newest intact state, and quarantines files that give none. It rewrites the log, which drops a torn
 // tail and makes durable whatever was read from the page cache after a crash or a failed sync.
 func (s *Store) Load(logger *slog.Logger) (consensus.StoredState, error) {
-	stored, err := s.Read(logger)
+	stored, required, err := s.readState(logger)
 	if errors.Is(err, ErrCorrupt) {
 		logger.Warn("snapshot or log is damaged; the state comes from the other replicas", "error", err)
 		return consensus.StoredState{}, s.Quarantine()
 	} else if err != nil {
 		return consensus.StoredState{}, err
 	}
-	return stored, s.replaceLog(logContent{base: stored.Snapshot.Position, lineage: stored.Lineage, hardState: stored.HardState, entries: stored.Entries})
+	return stored, s.replaceLog(logContent{base: stored.Snapshot.Position, lineage: stored.Lineage, hardState: stored.HardState, entries: stored.Entries, required: required})
 }
 
 // Read is Load without any change to the files. Its error wraps ErrCorrupt if they give no state.
 func (s *Store) Read(logger *slog.Logger) (consensus.StoredState, error) {
+	stored, _, err := s.readState(logger)
+	return stored, err
+}
+
+func (s *Store) readState(logger *slog.Logger) (consensus.StoredState, requiredVersion, error) {
 	log, err := s.readLog()
+	if log != nil && s.MaxMachineVersion > 0 {
+		if err := log.required.checkSupport(s.MaxMachineVersion); err != nil {
+			return consensus.StoredState{}, requiredVersion{}, err
+		}
+	}
 	if errors.Is(err, ErrCorrupt) {
 		logger.Warn("log is damaged; the rest comes from the other replicas", "error", err)
 	} else if err != nil {
-		return consensus.StoredState{}, err
+		return consensus.StoredState{}, requiredVersion{}, err
 	}
 	var snapshot consensus.SnapshotMetadata
 	if log == nil || log.base.Index > 0 {
 		if snapshot, err = s.verifySnapshot(log); err != nil {
-			return consensus.StoredState{}, err
+			return consensus.StoredState{}, requiredVersion{}, err
 		}
 	}
 	if err := s.checkLineageStart(snapshot, log); err != nil {
-		return consensus.StoredState{}, err
+		return consensus.StoredState{}, requiredVersion{}, err
 	}
 	if log == nil {
 		log = &logContent{base: snapshot.Position, lineage: snapshot.Lineage}
@@ -87,7 +97,7 @@ func (s *Store) Read(logger *slog.Logger) (consensus.StoredState, error) {
 	if log.hardState.Term == 0 {
 		log.lineage = nil
 	}
-	return consensus.StoredState{Lineage: log.lineage, Snapshot: snapshot, HardState: log.hardState, Entries: log.entries}, nil
+	return consensus.StoredState{Lineage: log.lineage, Snapshot: snapshot, HardState: log.hardState, Entries: log.entries}, log.required, nil
 }
 
 // readLog returns nil if there is no log, or its header is corrupt.

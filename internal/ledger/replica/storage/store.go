@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,16 +48,29 @@ type Store struct {
 	lock        io.Closer
 	stagedCount atomic.Uint64
 
-	lineage *replicapb.Lineage
-	logFile vfs.File
-	encoder recordEncoder
-	buffer  []byte
+	// MaxMachineVersion, unless 0, makes Load and Read refuse a log that requires a later one.
+	MaxMachineVersion uint32
+
+	// logMutex guards the fields below between Write and RecordMachineVersion.
+	logMutex sync.Mutex
+	required requiredVersion
+	// versionErr fails each Write after a record that may be torn.
+	versionErr error
+	lineage    *replicapb.Lineage
+	logFile    vfs.File
+	encoder    recordEncoder
+	buffer     []byte
 	// isStartedMarkerDue is true while the log follows the first snapshot of its lineage and has no entries.
 	isStartedMarkerDue bool
 }
 
 // Write performs writes in order, and returns once all of them are synced.
 func (s *Store) Write(writes []consensus.Write) error {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	if s.versionErr != nil {
+		return s.versionErr
+	}
 	buffer, hasEntries := s.buffer[:0], false
 	for _, write := range writes {
 		var err error
@@ -95,10 +109,18 @@ func (s *Store) storeSnapshot(write consensus.Write) error {
 
 // replaceLog atomically replaces the log, and then removes the snapshots that it does not refer to.
 func (s *Store) replaceLog(content logContent) error {
+	if s.required.index <= content.base.Index || content.lineage.GetId() != s.lineage.GetId() {
+		s.required = content.required
+	}
 	s.encoder, s.lineage = recordEncoder{checksum: logChecksumSeed}, content.lineage
 	buffer, err := s.encoder.appendMessage(nil, newFileHeader(s.network, consensus.SnapshotMetadata{Position: content.base, Lineage: content.lineage}))
 	if err != nil {
 		return err
+	}
+	if s.required.machineVersion > 0 {
+		if buffer, err = s.encoder.appendVersionRecord(buffer, s.required); err != nil {
+			return err
+		}
 	}
 	if buffer, err = s.encoder.appendLogRecords(buffer, content.hardState, content.entries); err != nil {
 		return err
