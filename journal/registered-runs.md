@@ -57,7 +57,7 @@ Relays store nothing, and safety does not depend on them. A move needs no agreem
 
 | Limit | Effect |
 |---|---|
-| A lying ledger leader answers a read with an old log | `GetRunLogs` needs two members, which stops a lying follower. It does not stop the leader: a follower takes its read index from the leader, which can keep it behind, and both then return the old log. That lengthens a lease, so a superseded run can confirm unreported. The planted bug `stale-read` shows the effect; the two-member case was read from the code, not run. |
+| A lying ledger leader answers a read with an old log | `GetRunLogs` needs two members, which stops a lying follower. The leader can keep a follower behind, so each node also [bounds the age](bugs/fixed/restarted-follower-renews-old-lease.md) of its state by its clock. The planted bug `stale-read` shows the effect without that. |
 | A restore loses a rise of `max_offline`, or its backup precedes rules 4 | The anonymous run ends too early, or is missing. |
 | Anyone can state a false cursor | It costs a renumbering, which is free. The wait doubles with each, up to half of the retention time. |
 

@@ -14,9 +14,11 @@ replayed the log, and skipped the activation as an action that it did not know.
 replay of a log at a start, so a directory that the second release activated gets its snapshot too. Each older release refuses that
 snapshot, and changes nothing.
 
-**What remains.** The snapshot follows the entry by the time that writing it takes. A rollback of a node that was killed in between
-is refused only by its peers.
+The snapshot follows the entry by the time that writing it takes. From rules 5 on, a node therefore also syncs a log record with the new version, before it
+answers the entry's proposer or reports its new head. Every earlier release refuses a log with that record, and the snapshot removes it.
+
+**What remains.** A node that has stored the entry but not applied it cannot know that it will be accepted. Only its peers refuse its rollback.
 
 **Cost.** One snapshot for each activation.
 
-**Tests.** `TestHigherRequiredVersionIsStoredInASnapshotAtOnce`, `TestRollingUpgradeFromTheSecondRelease`.
+**Tests.** `TestHigherRequiredVersionIsStoredInASnapshotAtOnce`, `TestAcknowledgedUpgradeIsStoredBeforeItsSnapshot`, `TestRollingUpgradeFromTheSecondRelease`.

@@ -17,6 +17,6 @@ The same byte, changed through the file, causes a rebuild.
 **Fix.** The archive's file system turns a table read's `EIO` into Pebble's corruption error, and marks the archive as damaged. That covers queries, the indexer and background work in one place.
 As for a wrong checksum, a running node exits, and its next start rebuilds the archive.
 
-**Cost.** A transient `EIO` causes a restart and a rebuild.
+**Cost.** A transient `EIO` caused a restart and a rebuild. Since [read-error-discards-intact-files](read-error-discards-intact-files.md) the next start repeats the read first.
 
 **Test.** `TestArchiveWithAnUnreadableBlockIsRebuilt` in internal/ledger/archive fails each read in turn.

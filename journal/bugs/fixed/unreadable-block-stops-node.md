@@ -15,4 +15,7 @@ catches up.
 **Cost.** A transient `EIO` on a disk that then accepts writes drops the rest of that node's log, and counts as one lost
 disk.
 
-**Test.** `TestUnreadableFileIsDamageAndNoFailure` in internal/ledger/replica/storage.
+**Reversed** by [read-error-discards-intact-files](read-error-discards-intact-files.md), because of that cost: a passing error on a majority lost the ledger. The node
+now refuses to start, and its message says how to continue.
+
+**Test.** `TestUnreadableFileFailsTheStartAndLosesNothing` in internal/ledger/replica/storage.
