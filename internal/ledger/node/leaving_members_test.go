@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,11 +26,10 @@ func TestReplacedMemberIsAContactUntilTheNewKeyIsActive(t *testing.T) {
 	addedID := l.ReplaceMemberWithoutStart(3)
 	watching, querying := l.NewClient(l.AdminKey), l.NewClient(l.AdminKey)
 	ctx, cancel := context.WithCancel(l.NewContext())
-	ended := make(chan error, 1)
-	go func() {
-		ended <- watching.Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return nil })
-	}()
-	defer func() { cancel(); <-ended }()
+	var running sync.WaitGroup
+	running.Go(func() { _ = watching.Watch(ctx, &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return nil }) })
+	defer running.Wait()
+	defer cancel()
 	waitForContacts := func(expected ...uint64) {
 		l.WaitUntil("the watch has named the contacts", func() bool { return slices.Equal(expected, listMemberIDs(watching.Members())) })
 	}
