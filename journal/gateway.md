@@ -28,6 +28,8 @@ payload and no confirmation, and one bad line ended the feed.
 9. **Access.** Without an access token every listener must be on loopback, and requests from web pages (`Origin`, or a foreign `Host`) are refused unless
    their origin is listed. Clients of the embedded server cannot publish to `streamjury.out.>`.
 
+[The gateway under faults](gateway-faults.md) revises points 3, 6, 7 and 9.
+
 ## Options
 
 | Option | Why not |

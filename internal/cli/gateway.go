@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/keyfile"
 	"github.com/streamjury/streamjury/internal/platform/monitor"
 	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
@@ -56,7 +58,14 @@ type gatewayAccessFlags struct {
 }
 
 func (f gatewayAccessFlags) loadGatewayAccess(listenAddresses ...string) (access gateway.Access, err error) {
-	access = gateway.Access{AllowsPlaintext: f.GatewayPlaintext, AllowedOrigins: f.GatewayOrigin}
+	access = gateway.Access{AllowsPlaintext: f.GatewayPlaintext}
+	for _, text := range f.GatewayOrigin {
+		origin, err := gateway.ParseOrigin(text)
+		if err != nil {
+			return access, newUsageError("--gateway-origin: %w", err)
+		}
+		access.AllowedOrigins = append(access.AllowedOrigins, origin)
+	}
 	if f.GatewaySecret != "" {
 		secret, err := loadSetting("gateway-secret", f.GatewaySecret, keyfile.LoadSecret)
 		if access.Secret = string(secret); err != nil || len(secret) == 0 {
@@ -76,7 +85,7 @@ func (f gatewayAccessFlags) loadGatewayAccess(listenAddresses ...string) (access
 	return access, nil
 }
 
-func (f gatewayNATSFlags) loadNATS() (gateway.NATSConfig, error) {
+func (f gatewayNATSFlags) loadNATS(publishedNames []string) (gateway.NATSConfig, error) {
 	config := gateway.NATSConfig{
 		URL: f.NATSURL, ListenAddress: f.NATSListenAddress, MQTTListenAddress: f.MQTTListenAddress, WebSocketListenAddress: f.NATSWebSocketListenAddress,
 		Prefix: f.NATSPrefix, SourceStream: f.JetStreamSource, ReplayRetention: f.JetStreamRetention,
@@ -98,7 +107,7 @@ func (f gatewayNATSFlags) loadNATS() (gateway.NATSConfig, error) {
 		}
 		config.Routes = append(config.Routes, route)
 	}
-	if err := config.Validate(); err != nil {
+	if err := config.Validate(publishedNames); err != nil {
 		return config, usageError{err}
 	}
 	return config, nil
@@ -111,12 +120,28 @@ func (c *gatewayCommand) loadPublisher(s *session) (_ *publisher.Config, err err
 		}
 		return nil, nil
 	}
-	config := &publisher.Config{StreamNames: c.Publish, LatencyBudget: c.LatencyBudget}
+	config := &publisher.Config{LatencyBudget: c.LatencyBudget}
 	if config.Key, err = c.loadPublisherKey(); err != nil {
 		return nil, err
 	}
-	config.Ledger, err = s.connect()
-	return config, err
+	if config.Ledger, err = s.connect(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
+	defer cancel()
+	for _, argument := range c.Publish {
+		name, err := resolveStreamName(argument, func(name string) (bool, error) {
+			if protocol.IsWildcard(name) {
+				return false, nil
+			}
+			return hasSponsorStream(ctx, config.Ledger, config.Key.Public(), name)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("look up stream %+q: %w", argument, err)
+		}
+		config.StreamNames = append(config.StreamNames, name)
+	}
+	return config, nil
 }
 
 func (c *gatewayCommand) loadWatchlist(s *session) (list subscriber.WatchRequest, err error) {
@@ -147,7 +172,7 @@ func (c *gatewayCommand) Run(s *session) (err error) {
 		return err
 	}
 	config := gateway.Config{DataDirectory: filepath.Join(c.DataDirectory, "gateway"), Timeout: s.Timeout}
-	if config.NATS, err = c.loadNATS(); err != nil {
+	if config.NATS, err = c.loadNATS(c.Publish); err != nil {
 		return err
 	}
 	if config.Access, err = c.loadGatewayAccess(c.HTTPListenAddress, c.NATSListenAddress, c.MQTTListenAddress, c.NATSWebSocketListenAddress); err != nil {
@@ -170,8 +195,9 @@ func (c *gatewayCommand) Run(s *session) (err error) {
 		if config.HTTPListener, err = listenOn("http-listen-address", c.HTTPListenAddress); err != nil {
 			return err
 		}
-		config.Logger, config.Metrics = logger, health.Registry
-		config.OnReady = func() {
+		config.Logger, config.Metrics = logger, gateway.NewMetrics(health.Registry)
+		config.OnReady = func(checkReadiness func() error) {
+			health.SetReadinessCheck(checkReadiness)
 			health.SetReady(true)
 			logger.Info("gateway is ready", "http_address", config.HTTPListener.Addr().String())
 		}

@@ -218,7 +218,9 @@ func BenchmarkSlowHTTPClients(b *testing.B) {
 		b.Cleanup(func() { _ = body.Close() })
 		subscribedCount := 0
 		for event := range parseEvents(body) {
-			if subscribedCount++; event.kind != "subscribed" || subscribedCount == len(names) {
+			if event.kind == "started" {
+				continue
+			} else if subscribedCount++; event.kind != "subscribed" || subscribedCount == len(names) {
 				break
 			}
 		}

@@ -3,6 +3,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -25,16 +26,11 @@ import (
 func TestGateway(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, "http", "quotes", "eq/BRK.B", "scores/1", "taken", "kept", "durable", "bulk", "secret", "page", "crash", "match/1", "tls", "refused", "latest")
-	for name, test := range map[string]func(*testing.T, *network){
+	n.runSubtests(t, map[string]func(*testing.T, *network){
 		"HTTP": testHTTP, "NATS": testNATS, "Wildcard": testWildcard, "Takeover": testTakeover, "DurableSource": testDurableSource,
 		"SlowClients": testSlowClients, "Access": testAccess, "WebPages": testWebPages,
 		"LastValues": testLastValues, "Gap": testGap, "ClosedWhileDown": testClosedWhileDown, "TLS": testTLS, "RefusedReplay": testRefusedReplay,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, &network{Cluster: n.Cluster, t: t})
-		})
-	}
+	})
 }
 
 func testHTTP(t *testing.T, n *network) {
@@ -198,7 +194,7 @@ func testTLS(t *testing.T, n *network) {
 	require.NoError(t, err)
 	n.writeFile("tls.key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
 	n.writeFile("tls.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: template.Certificate().Raw})))
-	g := n.startGateway("tls", "--publish", "tls", "--gateway-tls-certificate", "tls.pem", "--gateway-tls-key", "tls.key")
+	g := n.startGateway("tls", "--publish", "tls", "--subscribe", n.getURL("tls", "tls"), "--gateway-tls-certificate", "tls.pem", "--gateway-tls-key", "tls.key")
 	transport := template.Client().Transport.(*http.Transport)
 	transport.TLSClientConfig.ServerName = template.Certificate().DNSNames[0]
 
@@ -206,9 +202,22 @@ func testTLS(t *testing.T, n *network) {
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusOK, response.StatusCode)
+	defer requireIdleHTTP2Stream(t, transport.Clone(), strings.Replace(g.httpURL, "http", "https", 1)+"tls")
 	reply, err := connectNATS(t, g.natsAddress, nats.Secure(transport.TLSClientConfig.Clone())).Request("streamjury.in.tls", nil, waitTimeout)
 	require.NoError(t, err)
 	require.NotZero(t, parseDocument(t, reply.Data).Sequence)
+}
+
+// requireIdleHTTP2Stream waits for the comment that an idle event stream gets after the deadline of its last write.
+func requireIdleHTTP2Stream(t *testing.T, transport *http.Transport, url string) {
+	transport.ForceAttemptHTTP2 = true
+	response, err := (&http.Client{Transport: transport, Timeout: waitTimeout}).Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, 2, response.ProtoMajor, "a browser opens only six connections")
+	for lines := bufio.NewScanner(response.Body); lines.Text() != ":"; {
+		require.True(t, lines.Scan(), "the event stream has ended: %v", lines.Err())
+	}
 }
 
 func testTakeover(t *testing.T, n *network) {

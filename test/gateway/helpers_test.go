@@ -132,10 +132,14 @@ func subscribeNATS(t *testing.T, connection *nats.Conn, filter string) func() *n
 }
 
 // startOwnServer starts a user's own NATS server, with JetStream.
-func startOwnServer(t testing.TB, address, directory string) (stop func()) {
+func startOwnServer(t testing.TB, address, directory string, adjustments ...func(*server.Options)) (stop func()) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(digits)
-	own, err := server.NewServer(&server.Options{Host: host, Port: port, JetStream: true, StoreDir: directory, NoSigs: true})
+	options := &server.Options{Host: host, Port: port, JetStream: true, StoreDir: directory, NoSigs: true}
+	for _, adjust := range adjustments {
+		adjust(options)
+	}
+	own, err := server.NewServer(options)
 	require.NoError(t, err)
 	own.Start()
 	stop = func() { own.Shutdown(); own.WaitForShutdown() }

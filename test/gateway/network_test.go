@@ -69,6 +69,31 @@ func (d daemon) waitUntilReady(t testing.TB) {
 	})
 }
 
+func (d daemon) waitForExit(t testing.TB) (code int) {
+	t.Helper()
+	waitUntil(t, d.Name+" exits", func() (hasExited bool) { code, hasExited = d.GetExitCode(); return hasExited })
+	return code
+}
+
+// waitUntilUnready requires that the daemon keeps running, and gives reason.
+func (d daemon) waitUntilUnready(t testing.TB, reason string) {
+	t.Helper()
+	waitUntil(t, d.Name+" is not ready, because of "+reason, func() bool {
+		page, isReady := d.FetchMonitorPage("/readyz")
+		return !isReady && strings.Contains(string(page), reason)
+	})
+}
+
+// runSubtests runs the tests in parallel on one network.
+func (n *network) runSubtests(t *testing.T, tests map[string]func(*testing.T, *network)) {
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, &network{Cluster: n.Cluster, t: t})
+		})
+	}
+}
+
 // network has three ledger nodes, relayCount relays and one issuer.
 type network struct {
 	*cluster.Cluster
@@ -180,12 +205,17 @@ type gateway struct {
 }
 
 func (n *network) startGateway(name string, arguments ...string) gateway {
+	started := n.launchGateway(name, arguments...)
+	started.waitUntilReady(n.t)
+	return started
+}
+
+func (n *network) launchGateway(name string, arguments ...string) gateway {
 	httpAddress, natsAddress := n.AllocateAddress(), n.AllocateAddress()
 	started := n.newDaemon(name, append([]string{
 		"gateway", "--publisher-key", "publisher.key", "--token-file", "token", "--http-listen-address", httpAddress, "--nats-listen-address", natsAddress,
 	}, arguments...)...)
 	require.NoError(n.t, started.Start())
-	started.waitUntilReady(n.t)
 	return gateway{started, "http://" + httpAddress + "/streams/", natsAddress}
 }
 

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/nats-io/nats.go"
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -50,9 +50,10 @@ type Config struct {
 	// Timeout bounds a POST, and each request to a server.
 	Timeout time.Duration
 	Logger  *slog.Logger
-	Metrics prometheus.Registerer
-	// OnReady is called once clients can connect. Subscriptions open in the background.
-	OnReady func()
+	Metrics *Metrics
+	// OnReady is called once clients can connect. Subscriptions open in the background. From then on checkReadiness returns an
+	// error while the gateway makes no progress.
+	OnReady func(checkReadiness func() error)
 }
 
 type gateway struct {
@@ -61,9 +62,15 @@ type gateway struct {
 	sender *sender
 	// receiver serves the NATS output, and sharedReceiver the clients that have subscriptions of their own.
 	receiver, sharedReceiver *subscriber.Client
-	metrics                  metrics
-	// failureLog keeps a feed of bad messages from filling the log.
-	failureLog rate.Sometimes
+	readiness                readiness
+	// maxStoreSize is the limit of the embedded JetStream in bytes, or 0.
+	maxStoreSize int64
+	// httpTask ends once no HTTP request is served.
+	httpTask sync.WaitGroup
+	// httpSlots bounds the HTTP requests, of which HTTP/2 has many on a connection.
+	httpSlots *slotPool
+	// failureLog and outputLog keep a feed of bad messages from filling the log.
+	failureLog, outputLog rate.Sometimes
 	// stop ends the gateway with an error.
 	stop context.CancelCauseFunc
 }
@@ -84,7 +91,8 @@ func Run(parent context.Context, config Config) error {
 	g := &gateway{
 		Config: config, receiver: subscriber.NewClient(subscriber.Config{Logger: config.Logger, BufferSize: receiveBufferSize}),
 		sharedReceiver: subscriber.NewClient(subscriber.Config{Logger: config.Logger, BufferSize: receiveBufferSize, MaxSubscriptions: maxClientSubscriptions}),
-		metrics:        newMetrics(config.Metrics), failureLog: rate.Sometimes{Interval: time.Second}, stop: stop,
+		failureLog:     rate.Sometimes{Interval: time.Second}, outputLog: rate.Sometimes{Interval: time.Second},
+		stop: stop, httpSlots: newSlotPool(maxHTTPConnections),
 	}
 	g.Watchlist.Timeout = config.Timeout
 	defer g.receiver.Close()
@@ -96,8 +104,16 @@ func Run(parent context.Context, config Config) error {
 	return err
 }
 
-// serve opens the publisher last, so that a gateway that cannot start takes over no stream.
-func (g *gateway) serve(ctx context.Context) (err error) {
+// serve closes the publisher after the NATS server, which must not accept input that nothing reads.
+func (g *gateway) serve(ctx context.Context) error {
+	if err := g.serveClients(ctx); err != nil || g.sender == nil {
+		return err
+	}
+	return g.sender.publisher.Close()
+}
+
+// serveClients opens the publisher last, so that a gateway that cannot start takes over no stream.
+func (g *gateway) serveClients(ctx context.Context) (err error) {
 	var options []nats.Option
 	if g.NATS.URL == "" {
 		var stopServer func()
@@ -125,61 +141,65 @@ func (g *gateway) serve(ctx context.Context) (err error) {
 	defer endDrain()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, endDrain) })()
 	if g.Publisher != nil {
-		forward, err := g.openInput(ctx, drainContext, connection)
+		input := &natsInput{gateway: g, connection: connection}
+		forward, err := input.openInput(ctx, drainContext)
 		if err != nil {
 			return err
 		}
 		frontEnds = append(frontEnds, forward)
-		if err := g.openSender(ctx); err != nil {
+		if err := g.openSender(ctx, drainContext, input.reportFailure); err != nil {
 			return err
 		}
 	}
-	var tasks sync.WaitGroup
-	for _, run := range frontEnds {
-		tasks.Go(run)
-	}
-	tasks.Go(func() {
+	g.httpTask.Go(func() {
 		if err := g.serveHTTP(ctx); err != nil {
 			g.stop(err)
 		}
 	})
-	g.OnReady()
+	var tasks sync.WaitGroup
+	for _, run := range frontEnds {
+		tasks.Go(run)
+	}
+	g.Metrics.started.Store(g)
+	g.OnReady(func() error { return cmp.Or(context.Cause(ctx), g.checkReadiness()) })
 	tasks.Wait()
-	if endDrain(); g.sender != nil {
+	if g.httpTask.Wait(); g.sender != nil {
 		_ = connection.FlushTimeout(shutdownTimeout) // A lost acknowledgement causes only a duplicate.
-		return g.sender.publisher.Close()
 	}
 	return nil
 }
 
-func (g *gateway) openSender(ctx context.Context) error {
+func (g *gateway) openSender(ctx, drainContext context.Context, reportLoss func(document)) error {
 	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
 	defer cancel()
 	config := *g.Publisher
 	config.StateDirectory, config.Logger = filepath.Join(g.DataDirectory, "publisher"), g.Logger
 	opened, err := publisher.Open(ctx, config)
-	g.sender = &sender{config: config, publisher: opened, retained: g.RetainedSubjects}
+	g.sender = &sender{
+		config: config, publisher: opened, retained: g.RetainedSubjects,
+		lifetime: drainContext, reportLoss: reportLoss, backlogs: map[publisher.StreamID]*backlog{},
+	}
 	return err
 }
 
-func (g *gateway) openInput(ctx, drainContext context.Context, connection *nats.Conn) (forward func(), err error) {
-	input := &natsInput{gateway: g, connection: connection}
-	if input.router, err = newInputRouter(g.NATS.Prefix, g.NATS.Routes); err != nil {
+func (n *natsInput) openInput(ctx, drainContext context.Context) (forward func(), err error) {
+	if n.router, err = newInputRouter(n.NATS.Prefix, n.NATS.Routes); err != nil {
 		return nil, err
 	}
-	if g.NATS.SourceStream != "" {
-		return func() {
-			g.repeatSession(ctx, "the JetStream source", func(ctx context.Context) error { return input.forwardDurable(drainContext, ctx) })
-		}, nil
+	if n.NATS.SourceStream != "" {
+		n.readiness.setFailure(componentSource, errSourceUnopened)
+		return func() { n.runSource(drainContext, ctx) }, nil
 	}
-	messages, err := input.subscribeCore()
-	return func() { input.forwardCore(drainContext, ctx, messages) }, err
+	messages, err := n.subscribeCore()
+	return func() { n.forwardCore(drainContext, ctx, messages) }, err
 }
 
 func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forward func(), err error) {
 	output := &natsOutput{gateway: g, connection: connection}
 	if output.file, err = subscriber.OpenCursorFile(filepath.Join(g.DataDirectory, "cursors.json")); err == nil && g.NATS.ReplayRetention > 0 {
-		err = output.createReplayStream(ctx)
+		if output.index, err = loadReplayIndex(filepath.Join(g.DataDirectory, "replay.json")); err == nil {
+			_, err = output.openReplayStream(ctx)
+		}
 	}
 	requests := make(chan *nats.Msg, maxLatestRequests)
 	if err == nil {
@@ -190,7 +210,7 @@ func (g *gateway) openOutput(ctx context.Context, connection *nats.Conn) (forwar
 		var answers sync.WaitGroup
 		defer answers.Wait()
 		answers.Go(func() { output.answerLatestRequests(ctx, requests) })
-		g.repeatSession(ctx, "the NATS output", output.runSession)
+		g.repeatSession(ctx, componentOutput, output.runSession)
 	}, err
 }
 

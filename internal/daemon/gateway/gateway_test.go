@@ -1,13 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -23,7 +28,7 @@ func FuzzSubjectsRoundTrip(f *testing.F) {
 		if protocol.ValidateName(name) != nil {
 			return
 		}
-		for _, subject := range []string{"", "_.a._"} {
+		for _, subject := range []string{"", "_.a._", "fx.EUR/USD.A+.C#.5%.%2F"} {
 			encoded := formatEventSubject(encodeStreamName(name), &subscriber.Event{Kind: subscriber.EventMessage, Message: subscriber.Message{Subject: subject}})
 			require.True(t, server.IsValidPublishSubject(encoded), encoded)
 			require.False(t, strings.ContainsAny(encoded, "/+#"), encoded)
@@ -129,4 +134,79 @@ func TestWebPagesAreRefused(t *testing.T) {
 		handler.ServeHTTP(response, request)
 		require.Equal(t, test.expectedStatus, response.Code, test)
 	}
+}
+
+func TestRouteMustLeadToPublishedStream(t *testing.T) {
+	for text, isAccepted := range map[string]bool{
+		"a=quotes": true, "a=scores": false, "*={1}": true, "*=eq/{1}": true, "*=e{1}": true, "*=eq/us/{1}": true, "*=fx/{1}": false, "*=q{1}x": false,
+	} {
+		route, err := ParseRoute(strings.Replace(text, "*=", "a.*=", 1))
+		require.NoError(t, err)
+		require.Equal(t, isAccepted, NATSConfig{Prefix: "streamjury", Routes: []Route{route}}.Validate([]string{"quotes", "eq/*"}) == nil, text)
+	}
+}
+
+func TestReplyCannotBecomeInputOrOutput(t *testing.T) {
+	route, err := ParseRoute("md.>=quotes")
+	require.NoError(t, err)
+	g := gateway{Config: Config{NATS: NATSConfig{Prefix: "streamjury", Routes: []Route{route}}}}
+	for reply, expected := range map[string]bool{"_INBOX.1": true, "md.AAPL": false, "streamjury.out.quotes._": false, "$MQTT.msgs.a": false} {
+		require.Equal(t, expected, g.mayReply(&nats.Msg{Reply: reply}), reply)
+	}
+	for subject, expected := range map[string]bool{"streamjury.out.quotes._": true, "reply": false} {
+		require.Equal(t, expected, g.isOutputRefused(fmt.Errorf("%w: Permissions Violation for Publish to %q", nats.ErrPermissionViolation, subject)))
+	}
+}
+
+func TestOriginsAreNormalized(t *testing.T) {
+	for text, expected := range map[string]string{
+		"https://App.example.com/": "https://app.example.com", "https://a.example:443": "https://a.example", "http://[::1]:8000": "http://[::1]:8000",
+		"*": "", "https://*.example.com": "", "example.com": "", "https://example.com/page": "",
+	} {
+		origin, err := ParseOrigin(text)
+		require.Equal(t, expected, origin)
+		require.Equal(t, expected == "", err != nil, text)
+	}
+}
+
+func TestSecretIsAcceptedInEachForm(t *testing.T) {
+	handler := Access{Secret: "secret"}.guardHandler(http.NotFoundHandler())
+	for _, test := range []struct {
+		authorization, query string
+		expectedStatus       int
+	}{
+		{"bearer secret", "", http.StatusNotFound}, {"Basic cHJveHk6", "secret", http.StatusNotFound},
+		{"Basic secret", "", http.StatusUnauthorized}, {"Bearer ", "", http.StatusUnauthorized},
+	} {
+		request, response := httptest.NewRequest(http.MethodPost, "/?secret="+test.query, nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", test.authorization)
+		handler.ServeHTTP(response, request)
+		require.Equal(t, test.expectedStatus, response.Code, test)
+	}
+}
+
+func TestStalledStreamsLeaveSlotsForOthers(t *testing.T) {
+	pool, count := newSlotPool(1024), 0
+	for pool.tryAcquire("busy", false) {
+		count++
+	}
+	require.Equal(t, 768, count)
+	for range count {
+		pool.releaseSlot("busy")
+	}
+	require.Empty(t, pool.counts)
+	for index := range 2000 {
+		pool.tryAcquire(fmt.Sprint("stalled", index), true)
+	}
+	require.Equal(t, 512, pool.totalCount)
+	require.True(t, pool.tryAcquire("healthy", false))
+}
+
+func TestStoreErrorOfEmbeddedServerStopsGateway(t *testing.T) {
+	ctx, stop := context.WithCancelCause(t.Context())
+	logger := serverLogger{slog.New(slog.DiscardHandler), stop}
+	logger.Errorf("%s - authentication error", "critical write error")
+	require.NoError(t, ctx.Err())
+	logger.Errorf("JetStream stream '%s > %s' critical write error: %v", "$G", "streamjury", syscall.ENOSPC)
+	require.ErrorContains(t, context.Cause(ctx), syscall.ENOSPC.Error())
 }

@@ -4,153 +4,169 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/publisher"
 )
 
-const (
-	// maxUnacknowledgedInputs is shared by all streams, so one that confirms nothing stops the source after that many messages.
-	maxUnacknowledgedInputs = 1 << 14
-	// redeliveryTimeout is long, because each session resets the consumer instead.
-	redeliveryTimeout = time.Hour
+var (
+	// errStreamAbsent wraps an error of the publisher once the ledger has agreed with it.
+	errStreamAbsent   = errors.New("no such stream is open among those of --publish")
+	errSourceUnopened = errors.New("its consumer is not open yet")
 )
 
-// durableSession reads a JetStream consumer for as long as its deliveries are in order.
+// durableSession acknowledges a message only once it is confirmed. It terminates only one that is invalid, or whose stream is
+// absent. Any other message stays in the source, and stops the gateway if this publisher cannot confirm it.
 type durableSession struct {
 	*natsInput
 	queues *inputQueues
 	// fail ends the session. No later message is published.
 	fail context.CancelCauseFunc
-
-	// mutex guards openStreams, which the ledger listed after JetStream had stored the message with the sequence listedThrough.
-	mutex         sync.Mutex
-	openStreams   map[string]bool
-	listedThrough uint64
 }
 
-// openConsumer rewinds the durable consumer to its first unacknowledged message. JetStream's own redelivery would come after
-// newer messages.
-func (n *natsInput) openConsumer(ctx context.Context) (jetstream.Consumer, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
-	defer cancel()
-	client, err := jetstream.New(n.connection)
-	if err != nil {
-		return nil, err
-	}
-	consumer, err := client.CreateOrUpdateConsumer(ctx, n.NATS.SourceStream, jetstream.ConsumerConfig{
-		Durable: n.NATS.getJetStreamName(), FilterSubjects: n.router.listFilters(),
-		AckPolicy: jetstream.AckExplicitPolicy, AckWait: redeliveryTimeout, MaxAckPending: maxUnacknowledgedInputs,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create a consumer of JetStream stream %q: %w", n.NATS.SourceStream, err)
-	}
-	if _, err = client.ResetConsumer(ctx, n.NATS.SourceStream, n.NATS.getJetStreamName()); err != nil {
-		return nil, fmt.Errorf("reset the consumer, which needs nats-server 2.14 or later: %w", err)
-	}
-	return consumer, nil
+// runSource reads until lifetime ends, and confirms until ctx ends.
+func (n *natsInput) runSource(ctx, lifetime context.Context) {
+	n.directory = newStreamDirectory(n.sender.config)
+	go func() {
+		ctx, cancel := context.WithTimeout(lifetime, n.Timeout)
+		defer cancel()
+		_ = n.directory.findSponsors(ctx) // Each listing repeats it.
+	}()
+	n.repeatSession(lifetime, componentSource, func(lifetime context.Context) error { return n.forwardDurable(ctx, lifetime) })
 }
 
-// forwardDurable acknowledges a message only once it is confirmed. It reads until lifetime ends, and confirms until ctx ends.
 func (n *natsInput) forwardDurable(ctx, lifetime context.Context) error {
 	ctx, fail := watchConnection(ctx, n.connection)
 	defer fail(nil)
-	consumer, err := n.openConsumer(ctx)
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	defer context.AfterFunc(lifetime, stopReading)()
+	reader, err := n.openSource(reading)
+	if errors.Is(err, jetstream.ErrStreamNotFound) && n.NATS.URL == "" { // A client must connect to create it.
+		n.Logger.Warn("the JetStream source does not exist yet", "name", n.NATS.SourceStream)
+		n.readiness.setFailure(componentSource, nil)
+		for errors.Is(err, jetstream.ErrStreamNotFound) && retry.Sleep(reading, minRetryDelay) == nil {
+			reader, err = n.openSource(reading)
+		}
+	}
 	if err != nil {
 		return err
+	} else if errors.Is(n.readiness.getFailure(componentSource), errSourceUnopened) { // After a failure it takes a whole pull request.
+		n.readiness.setFailure(componentSource, nil)
 	}
-	messages, err := consumer.Messages(jetstream.PullMaxMessages(maxUnacknowledgedInputs/8), jetstream.PullHeartbeat(5*time.Second))
-	if err != nil {
-		return err
-	}
-	defer messages.Stop()
-	defer context.AfterFunc(ctx, messages.Stop)()
-	defer context.AfterFunc(lifetime, messages.Stop)()
 	session := &durableSession{natsInput: n, queues: newInputQueues(), fail: fail}
 	defer session.queues.workers.Wait()
-	for deliveryNumber := uint64(1); ctx.Err() == nil; deliveryNumber++ {
-		message, err := messages.Next()
-		if lifetime.Err() != nil {
-			return nil
-		} else if err == nil {
-			err = session.handleMessage(ctx, message, deliveryNumber)
-		}
-		if err != nil {
-			fail(err)
-		}
+	err = reader.readMessages(reading, func(message *nats.Msg, sequence uint64) error { return session.handleMessage(ctx, message, sequence) })
+	if lifetime.Err() != nil {
+		return nil
 	}
+	fail(err)
 	return context.Cause(ctx)
 }
 
-func (s *durableSession) handleMessage(ctx context.Context, message jetstream.Msg, deliveryNumber uint64) error {
-	metadata, err := message.Metadata()
-	if err != nil {
-		return err
+func (s *durableSession) handleMessage(ctx context.Context, message *nats.Msg, sequence uint64) error {
+	streamName, subject, routeErr := s.router.resolveSubject(message.Subject)
+	receivedAt := time.Now()
+	report := func(err error) {
+		failure := newResult(streamName, 0, err)
+		failure.NATSSubject, failure.JetStreamSequence = message.Subject, sequence
+		s.reportFailure(failure)
 	}
-	if metadata.Sequence.Consumer != deliveryNumber || metadata.NumDelivered > 1 {
-		return fmt.Errorf("delivery %d is attempt %d, expected delivery %d and attempt 1", metadata.Sequence.Consumer, metadata.NumDelivered, deliveryNumber)
-	}
-	streamName, subject, routeErr := s.router.resolveSubject(message.Subject())
-	publish := func() (accepted receipt, err error) {
-		if err = routeErr; err == nil {
-			accepted, err = s.publishWhenKnown(ctx, outgoing{streamName, subject, message.Data(), isRetained(message.Headers())}, metadata)
-		}
-		if errors.Is(err, publisher.ErrInvalidSubject) || errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrUnknownStream) {
-			s.reportFailure(document{Stream: streamName, NATSSubject: message.Subject(), JetStreamSequence: metadata.Sequence.Stream, Error: err.Error()})
+	handleFailure := func(err error) {
+		isOversized := errors.Is(err, publisher.ErrPayloadTooLarge) && len(message.Data) > publisher.MaxPayloadSize
+		if isOversized || errors.Is(err, publisher.ErrInvalidSubject) || errors.Is(err, errStreamAbsent) {
+			report(err)
 			_ = message.Term() // An interruption ends the session.
-		} else if err != nil {
-			s.handleStreamFailure(ctx, err)
+		} else if ctx.Err() == nil { // The consumer could never advance.
+			s.stop(fmt.Errorf("message %d of JetStream stream %q stays unacknowledged: %s", sequence, s.NATS.SourceStream, err.Error()))
+			s.fail(err)
+		}
+	}
+	publish := func() (accepted receipt, err error) {
+		next := outgoing{streamName, subject, message.Data, s.isRetained(subject, message.Header), true}
+		if err = routeErr; err == nil {
+			accepted, err = s.publishWhenKnown(ctx, next, receivedAt)
+		}
+		if refusal := err; errors.Is(err, publisher.ErrPayloadTooLarge) && next.isRetained { // The table of last values may be full.
+			next.isRetained = false
+			if accepted, err = s.publishWhenKnown(ctx, next, receivedAt); err == nil {
+				report(fmt.Errorf("the message is published, but not retained: %w", refusal))
+			}
+		}
+		if err != nil {
+			handleFailure(err)
 		}
 		return accepted, err
 	}
 	confirm := func(accepted receipt) {
-		if err := s.sender.waitForConfirmation(ctx, accepted); err != nil {
-			s.handleStreamFailure(ctx, err)
+		err := s.sender.waitForConfirmation(ctx, accepted)
+		if errors.Is(err, publisher.ErrUnknownStream) {
+			// An earlier listing is final if it lacks the stream, and serves all messages that the closure has failed.
+			if s.isStreamAbsent(ctx, streamName, receivedAt) || s.isStreamAbsent(ctx, streamName, time.Now()) {
+				err = fmt.Errorf("%w: %w", errStreamAbsent, err)
+			}
+		}
+		if err != nil {
+			handleFailure(err)
 		} else {
 			_ = message.Ack() // An interruption ends the session.
 		}
 	}
-	return s.queues.push(ctx, input{streamName, len(message.Subject()) + len(message.Data()), publish, confirm})
+	return s.pushInput(ctx, input{streamName, len(message.Subject) + len(message.Data), publish, confirm})
 }
 
-// handleStreamFailure stops the gateway, unless the session has ended. This publisher can never confirm the message, so the
-// consumer could never advance.
-func (s *durableSession) handleStreamFailure(ctx context.Context, err error) {
-	if ctx.Err() == nil {
-		s.stop(fmt.Errorf("a message of JetStream stream %q stays unacknowledged: %w", s.NATS.SourceStream, err))
-		s.fail(err)
+// pushInput clears readiness if the wait for space lasts, because it stops every stream.
+func (s *durableSession) pushInput(ctx context.Context, next input) error {
+	if s.queues.tryPush(next) == nil {
+		return nil
 	}
+	brief, cancel := context.WithTimeout(ctx, maxReadyDelay)
+	defer cancel()
+	if s.queues.push(brief, next) == nil {
+		return nil
+	}
+	s.readiness.setFailure(componentSource, errSourcePaused)
+	return s.queues.push(ctx, next)
 }
 
-// publishWhenKnown returns ErrUnknownStream only if the ledger agrees.
-func (s *durableSession) publishWhenKnown(ctx context.Context, message outgoing, metadata *jetstream.MsgMetadata) (receipt, error) {
-	for attempt := 0; ctx.Err() == nil; attempt++ {
+// publishWhenKnown waits for the route of a stream that the ledger lists with the gateway's key.
+func (s *durableSession) publishWhenKnown(ctx context.Context, message outgoing, receivedAt time.Time) (receipt, error) {
+	for notBefore, routeDelay := receivedAt, time.Duration(0); ctx.Err() == nil; notBefore = time.Now() {
 		accepted, err := s.sender.publishMessage(ctx, message)
-		if !errors.Is(err, publisher.ErrUnknownStream) || s.isStreamAbsent(ctx, message.streamName, metadata, attempt > 0) {
+		if !errors.Is(err, publisher.ErrUnknownStream) {
 			return accepted, err
 		}
-		_ = retry.Sleep(ctx, sessionRetryDelay)
+		switch status, isKnown := s.findStatus(ctx, message.streamName, notBefore); {
+		case !isKnown:
+		case status == streamAbsent:
+			return accepted, fmt.Errorf("%w: %w", errStreamAbsent, err)
+		case status == streamMoved:
+			return accepted, fmt.Errorf("stream %q has another publisher key: %w", message.streamName, err)
+		case routeDelay > s.Timeout:
+			return accepted, fmt.Errorf("the ledger has listed stream %q for %v: %w", message.streamName, routeDelay, err)
+		default:
+			routeDelay += minRetryDelay
+		}
+		_ = retry.Sleep(ctx, minRetryDelay)
 	}
 	return receipt{}, ctx.Err()
 }
 
-// isStreamAbsent asks the ledger once for all messages that JetStream had by then, and again for a retry.
-func (s *durableSession) isStreamAbsent(ctx context.Context, streamName string, metadata *jetstream.MsgMetadata, isRetry bool) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isRetry || metadata.Sequence.Stream > s.listedThrough {
-		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-		defer cancel()
-		names, err := s.sender.listOpenStreams(ctx)
-		if err != nil {
-			s.Logger.Warn("a message waits until the ledger tells whether its stream exists", "stream", streamName, "error", err)
-			return false
-		}
-		s.openStreams, s.listedThrough = names, max(s.listedThrough, metadata.Sequence.Stream+metadata.NumPending)
+func (s *durableSession) isStreamAbsent(ctx context.Context, streamName string, notBefore time.Time) bool {
+	status, isKnown := s.findStatus(ctx, streamName, notBefore)
+	return isKnown && status == streamAbsent
+}
+
+func (s *durableSession) findStatus(ctx context.Context, streamName string, notBefore time.Time) (_ streamStatus, isKnown bool) {
+	request, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	status, err := s.directory.findStatus(request, streamName, notBefore)
+	if err != nil && ctx.Err() == nil {
+		s.Logger.Warn("a message waits until the ledger tells whether its stream exists", "stream", streamName, "error", err)
 	}
-	return !s.openStreams[streamName]
+	return status, err == nil
 }

@@ -13,7 +13,13 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/retry"
 )
 
-const sessionRetryDelay = time.Second
+const (
+	// A failed session is repeated after a delay that doubles between these.
+	minRetryDelay, maxRetryDelay = time.Second, 10 * time.Second
+	// The connection to another server is replaced once maxUnansweredPings, one every pingInterval, have no answer.
+	pingInterval       = 3 * time.Second
+	maxUnansweredPings = 3
+)
 
 // NATSConfig selects a gateway's NATS server and subjects.
 type NATSConfig struct {
@@ -31,8 +37,13 @@ type NATSConfig struct {
 	ReplayRetention time.Duration
 }
 
-// Validate checks the prefix and the routes.
-func (c NATSConfig) Validate() error {
+// Validate checks the prefix, and that each route can lead to a stream that one of publishedNames selects.
+func (c NATSConfig) Validate(publishedNames []string) error {
+	for _, route := range c.Routes {
+		if len(publishedNames) > 0 && !slices.ContainsFunc(publishedNames, route.mayLeadTo) {
+			return fmt.Errorf("route %q leads to stream %q, which is not among the published streams %q", route.filter, route.streamTemplate, publishedNames)
+		}
+	}
 	_, err := newInputRouter(c.Prefix, c.Routes)
 	return err
 }
@@ -42,10 +53,18 @@ func (c NATSConfig) getJetStreamName() string { return strings.ReplaceAll(c.Pref
 
 // connectNATS returns a connection that redials for ever, and buffers nothing meanwhile.
 func (g *gateway) connectNATS(options ...nats.Option) (*nats.Conn, error) {
+	if g.NATS.URL != "" {
+		options = append(options, nats.PingInterval(pingInterval), nats.MaxPingsOutstanding(maxUnansweredPings),
+			nats.FlusherTimeout(slowClientTimeout), nats.ReconnectOnFlusherError())
+	}
 	connection, err := nats.Connect(g.NATS.URL, slices.Concat([]nats.Option{
 		nats.Name("streamjury gateway"), nats.Timeout(g.Timeout), nats.MaxReconnects(-1), nats.ReconnectBufSize(-1), nats.NoCallbacksAfterClientClose(),
-		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) { g.Logger.Error("NATS error", "error", err) }),
-		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) { g.Logger.Warn("disconnected from the NATS server", "error", err) }),
+		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) { g.handleNATSError(err) }),
+		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) {
+			g.Logger.Warn("disconnected from the NATS server", "error", err)
+			g.readiness.setFailure(componentConnection, errors.Join(errReconnected, err))
+		}),
+		nats.ReconnectHandler(func(*nats.Conn) { g.readiness.setFailure(componentConnection, nil) }),
 		nats.ClosedHandler(func(closed *nats.Conn) { g.stop(fmt.Errorf("the NATS connection is closed: %w", closed.LastError())) }),
 	}, g.NATS.Options, options)...)
 	if err != nil {
@@ -54,12 +73,28 @@ func (g *gateway) connectNATS(options ...nats.Option) (*nats.Conn, error) {
 	return connection, nil
 }
 
-// repeatSession restarts runSession after each error, until ctx ends. A session resumes from durable state.
-func (g *gateway) repeatSession(ctx context.Context, name string, runSession func(context.Context) error) {
-	for ctx.Err() == nil {
+func (g *gateway) handleNATSError(err error) {
+	if g.Logger.Error("NATS error", "error", err); g.isOutputRefused(err) {
+		g.stop(err)
+	}
+}
+
+// isOutputRefused is false for a refused reply, whose subject a client has chosen.
+func (g *gateway) isOutputRefused(err error) bool {
+	return errors.Is(err, nats.ErrPermissionViolation) && strings.Contains(err.Error(), `to "`+g.NATS.Prefix+outputToken)
+}
+
+// repeatSession restarts runSession after each error, until ctx ends. The gateway is not ready from the error until a
+// session has made progress, and has cleared the failure of name.
+func (g *gateway) repeatSession(ctx context.Context, name component, runSession func(context.Context) error) {
+	for failureCount := 0; ctx.Err() == nil; failureCount++ {
 		if err := runSession(ctx); ctx.Err() == nil {
-			g.Logger.Warn(name+" restarts", "error", err)
-			_ = retry.Sleep(ctx, sessionRetryDelay)
+			if g.readiness.getFailure(name) == nil || errors.Is(err, errReconnected) {
+				failureCount = 0
+			}
+			g.Logger.Warn(string(name)+" restarts", "error", err)
+			g.readiness.setFailure(name, err)
+			_ = retry.Sleep(ctx, retry.GetDelay(failureCount, minRetryDelay, maxRetryDelay))
 		}
 	}
 }

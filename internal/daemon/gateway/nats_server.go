@@ -10,18 +10,25 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+
+	"github.com/streamjury/streamjury/internal/platform/retry"
 )
 
 const (
 	maxNATSConnections = 4096
 	// maxNATSPendingBytes may wait for one client before it is disconnected.
 	maxNATSPendingBytes = 32 << 20
+	// serverPendingLimit is the server's own limit. From three quarters of it the server slows every sender, or with
+	// NoFastProducerStall drops messages silently. A check every evictionInterval disconnects a client before that.
+	serverPendingLimit = 2 * maxNATSPendingBytes
+	evictionInterval   = 100 * time.Millisecond
 	// maxNATSPayloadSize is far above a stream's limit, so that a large message gets an error and its sender stays connected.
 	maxNATSPayloadSize = 1 << 20
 )
@@ -46,8 +53,12 @@ func (l serverLogger) Noticef(format string, values ...any) {
 func (l serverLogger) Warnf(format string, values ...any) {
 	l.logger.Warn(fmt.Sprintf(format, values...))
 }
+
+// Errorf stops the gateway after a failed write, because the server refuses every later one until it restarts.
 func (l serverLogger) Errorf(format string, values ...any) {
-	l.logger.Error(fmt.Sprintf(format, values...))
+	if l.logger.Error(fmt.Sprintf(format, values...)); strings.Contains(strings.ToLower(format), "critical write error") {
+		l.Fatalf(format, values...)
+	}
 }
 func (l serverLogger) Fatalf(format string, values ...any) {
 	l.stop(fmt.Errorf("NATS server: %s", fmt.Sprintf(format, values...)))
@@ -57,8 +68,8 @@ func (l serverLogger) Fatalf(format string, values ...any) {
 type clientAuthenticator struct {
 	access Access
 	// ownToken is random.
-	ownToken     string
-	outputFilter string
+	ownToken      string
+	deniedFilters []string
 }
 
 // Check implements server.Authentication. MQTT clients send the secret as their password.
@@ -68,8 +79,46 @@ func (a clientAuthenticator) Check(client server.ClientAuthentication) bool {
 		client.RegisterUser(&server.User{})
 		return true
 	}
-	client.RegisterUser(&server.User{Permissions: &server.Permissions{Publish: &server.SubjectPermission{Deny: []string{a.outputFilter}}}})
+	client.RegisterUser(&server.User{Permissions: &server.Permissions{Publish: &server.SubjectPermission{Deny: slices.Clone(a.deniedFilters)}}})
 	return a.access.acceptsSecret(cmp.Or(options.Token, options.Password))
+}
+
+// protectsOutput reports whether the embedded server carries verified messages.
+func (g *gateway) protectsOutput() bool { return g.NATS.URL == "" && len(g.Watchlist.Sources) > 0 }
+
+// listDeniedFilters returns the subjects to which a client must not publish. What the server sends for a client is exempt from
+// permissions, so beside the output a client must not store messages, or read those that MQTT clients have stored.
+func (g *gateway) listDeniedFilters() []string {
+	filters := []string{g.NATS.Prefix + outputToken + ">"}
+	if !g.protectsOutput() {
+		return filters
+	}
+	if filters = append(filters, "$MQTT.>"); g.NATS.ReplayRetention == 0 && g.NATS.SourceStream == "" {
+		return append(filters, "$JS.>")
+	}
+	for _, call := range []string{"CREATE", "UPDATE", "RESTORE", "SNAPSHOT", "DELETE", "PURGE", "MSG.DELETE"} {
+		filters = append(filters, "$JS.API.STREAM."+call+".>")
+	}
+	for _, name := range []string{"$MQTT_msgs", "$MQTT_rmsgs", "$MQTT_sess", "$MQTT_qos2in", "$MQTT_out"} {
+		for _, prefix := range []string{"$JS.API.*.*.", "$JS.API.*.*.*."} {
+			filters = append(filters, prefix+name, prefix+name+".>")
+		}
+	}
+	return filters
+}
+
+// evictSlowClients disconnects each client for which over maxNATSPendingBytes wait, until ctx ends.
+func (g *gateway) evictSlowClients(ctx context.Context, embedded *server.Server) {
+	for retry.Sleep(ctx, evictionInterval) == nil {
+		connections, _ := embedded.Connz(&server.ConnzOptions{Limit: maxNATSConnections}) // It fails only for invalid options.
+		for _, client := range connections.Conns {
+			// Only the gateway's own connection has no address. Its backlog slows the feed.
+			if client.Pending > maxNATSPendingBytes && client.IP != "" && embedded.DisconnectClientByID(client.Cid) == nil {
+				g.Metrics.slowNATSClients.Inc()
+				g.Logger.Warn("disconnected a slow NATS client", "address", net.JoinHostPort(client.IP, strconv.Itoa(client.Port)), "pending_bytes", client.Pending)
+			}
+		}
+	}
 }
 
 // splitAddress returns the port 0, which disables a listener, for an empty address.
@@ -87,11 +136,11 @@ func splitAddress(address string) (host string, port int, err error) {
 func (g *gateway) newServerOptions(ownToken string) (*server.Options, error) {
 	options := &server.Options{
 		ServerName: "streamjury-gateway", NoSigs: true, TLSConfig: g.Access.TLS,
-		MaxConn: maxNATSConnections, MaxPending: maxNATSPendingBytes, MaxPayload: maxNATSPayloadSize,
-		WriteDeadline: slowClientTimeout, NoFastProducerStall: true,
-		JetStream: true, StoreDir: filepath.Join(g.DataDirectory, "nats"),
+		MaxConn: maxNATSConnections, MaxPending: serverPendingLimit, MaxPayload: maxNATSPayloadSize,
+		WriteDeadline: slowClientTimeout,
+		JetStream:     true, StoreDir: filepath.Join(g.DataDirectory, "nats"),
 		SyncAlways:                 g.NATS.SourceStream != "", // A source has the only copy of what it has acknowledged.
-		CustomClientAuthentication: clientAuthenticator{g.Access, ownToken, g.NATS.Prefix + ".out.>"},
+		CustomClientAuthentication: clientAuthenticator{g.Access, ownToken, g.listDeniedFilters()},
 		MQTT:                       server.MQTTOpts{TLSConfig: g.Access.TLS},
 		// Without a list the server would accept every web page.
 		Websocket: server.WebsocketOpts{
@@ -125,5 +174,7 @@ func (g *gateway) startServer(ctx context.Context) (options []nats.Option, stop 
 		stop()
 		return nil, nil, context.Cause(ctx)
 	}
+	g.maxStoreSize = embedded.JetStreamConfig().MaxStore
+	go g.evictSlowClients(ctx, embedded)
 	return []nats.Option{nats.InProcessServer(bufferedServer{embedded}), nats.Token(ownToken)}, stop, nil
 }

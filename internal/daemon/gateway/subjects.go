@@ -9,18 +9,27 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+	"golang.org/x/text/unicode/norm"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
 const (
+	outputToken = ".out."
 	// nameTerminator separates a stream's name from the message's subject. No token of a name starts with it.
 	nameTerminator = "_"
 	// emptyLevel is the token for an empty level of a name, as in "a//b".
 	emptyLevel = "%"
 	// reservedCharacters have a meaning in a NATS subject, an MQTT topic or an escape.
 	reservedCharacters = " .*>+#%"
+)
+
+// An MQTT topic cannot have these characters within a level. The decoder keeps any other use of "%".
+var (
+	subjectEncoder = strings.NewReplacer("%", "%25", "/", "%2F", "+", "%2B", "#", "%23")
+	subjectDecoder = strings.NewReplacer("%25", "%", "%2F", "/", "%2B", "+", "%23", "#")
 )
 
 // encodeStreamName returns one NATS token for each level of name.
@@ -50,7 +59,7 @@ func formatEventSubject(streamPrefix string, e *subscriber.Event) string {
 	case e.Subject == "":
 		return streamPrefix + "." + nameTerminator
 	}
-	return streamPrefix + "." + nameTerminator + "." + e.Subject
+	return streamPrefix + "." + nameTerminator + "." + subjectEncoder.Replace(e.Subject)
 }
 
 // parseInputSubject splits NAME._.SUBJECT, NAME._ or NAME.
@@ -66,7 +75,7 @@ func parseInputSubject(text string) (streamName, subject string, err error) {
 			return "", "", err
 		}
 	}
-	return strings.Join(levels, "/"), subject, nil
+	return strings.Join(levels, "/"), subjectDecoder.Replace(subject), nil
 }
 
 // Route publishes the NATS messages that match a filter to a stream, with their NATS subject as the subject.
@@ -110,6 +119,18 @@ func (r Route) formatStreamName(natsSubject string) string {
 		}
 		name, remainder = name+before+tokens[r.wildcardIndexes[number-1]], after
 	}
+}
+
+// mayLeadTo reports whether pattern can select a stream of the route. It compares only the text around the placeholders.
+func (r Route) mayLeadTo(pattern string) bool {
+	template, pattern := norm.NFC.String(r.streamTemplate), norm.NFC.String(pattern)
+	prefix, _, hasPlaceholder := strings.Cut(template, "{")
+	if !hasPlaceholder {
+		return protocol.MatchesName(pattern, template)
+	} else if !protocol.IsWildcard(pattern) {
+		return strings.HasPrefix(pattern, prefix) && strings.HasSuffix(pattern, template[strings.LastIndexByte(template, '}')+1:])
+	}
+	return strings.HasPrefix(pattern, prefix) || protocol.MatchesName(pattern, prefix)
 }
 
 // inputRouter maps NATS subjects to streams.
