@@ -105,6 +105,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No majority of the relays of {{ $labels.stream }} has confirmed a message for {{ $value | humanizeDuration }}."
+      - alert: GatewayNotReady
+        expr: streamjury_gateway_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} makes no progress. Its /readyz says why."
+      - alert: GatewaySubscriptionsFailing
+        expr: streamjury_gateway_failed_subscriptions > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot subscribe to {{ $value }} streams."
 
   - name: streamjury-ledger
     rules:

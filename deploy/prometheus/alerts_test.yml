@@ -64,6 +64,18 @@ tests:
           - exp_labels: {stream: stalled, severity: critical}
             exp_annotations: {summary: "No majority of the relays of stalled has confirmed a message for 45s."}
 
+  - name: a gateway without progress alerts, and a reconnection does not
+    interval: 30s
+    input_series:
+      - {series: 'streamjury_gateway_ready{instance="reconnected"}', values: 1 1 1 0}
+      - {series: 'streamjury_gateway_ready{instance="expired"}', values: 0 0 0 0}
+    alert_rule_test:
+      - alertname: GatewayNotReady
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {instance: expired, severity: critical}
+            exp_annotations: {summary: "Gateway expired makes no progress. Its /readyz says why."}
+
   - name: a daemon near its limit of open files alerts
     interval: 1m
     input_series:

@@ -22,6 +22,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/streamjury/streamjury/internal/cli/config"
+	"github.com/streamjury/streamjury/internal/daemon/gateway"
 	"github.com/streamjury/streamjury/internal/daemon/relaynode"
 	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
@@ -125,6 +126,8 @@ func TestAlertsAndDashboardUseMetricsThatExist(t *testing.T) {
 	ledgerMetrics, relayMetrics, sponsorMetrics, publishMetrics := prometheus.NewRegistry(), prometheus.NewRegistry(), prometheus.NewRegistry(), prometheus.NewRegistry()
 	cluster := ledgertest.Start(t, ledgertest.Config{AdjustNode: func(_ protocol.ReplicaID, config *node.Config) { config.Metrics = ledgerMetrics }})
 	new(publishProgress).registerMetrics(publishMetrics, "quotes")
+	gatewayMetrics := prometheus.NewRegistry()
+	gateway.NewMetrics(gatewayMetrics)
 	logger, relayKey, isReady := slog.New(slog.DiscardHandler), identity.GenerateKey(), make(chan struct{}, 2)
 	relayListener, err := relay.Listen(relay.ListenerConfig{Key: relayKey, Address: "127.0.0.1:0", Logger: logger, Metrics: relayMetrics})
 	require.NoError(t, err)
@@ -145,7 +148,7 @@ func TestAlertsAndDashboardUseMetricsThatExist(t *testing.T) {
 	})
 	cluster.WaitUntil("both daemons are ready", func() bool { return len(isReady) == cap(isReady) })
 
-	knownNames := slices.Concat(listMetricNames(ledgerMetrics), listMetricNames(relayMetrics), listMetricNames(sponsorMetrics), listMetricNames(publishMetrics))
+	knownNames := slices.Concat(listMetricNames(ledgerMetrics), listMetricNames(relayMetrics), listMetricNames(sponsorMetrics), listMetricNames(publishMetrics), listMetricNames(gatewayMetrics))
 	require.Equal(t, []string{"streamjury_relay_missing"}, findUnknownMetrics("streamjury_relay_missing + streamjury_relay_stake", knownNames))
 	for _, path := range []string{"prometheus/alerts.yml", "grafana/streamjury.json"} {
 		content, err := os.ReadFile(deployDirectory + path)

@@ -92,13 +92,13 @@ func TestConfigurationReferenceIsCurrent(t *testing.T) {
 }
 
 func TestExampleConfigurationsParse(t *testing.T) {
-	for _, role := range []string{"ledger", "relay", "sponsor"} {
-		content, err := os.ReadFile("../../deploy/config/" + role + ".toml")
+	for _, command := range [][]string{{"ledger", "run"}, {"relay", "run"}, {"sponsor", "run"}, {"gateway"}} {
+		content, err := os.ReadFile("../../deploy/config/" + command[0] + ".toml")
 		require.NoError(t, err)
 		uncommented := regexp.MustCompile(`(?m)^# (\w+ = )`).ReplaceAll(content, []byte("$1"))
 		path := filepath.Join(t.TempDir(), "example.toml")
 		require.NoError(t, os.WriteFile(path, uncommented, 0o600))
-		_, err = newParser(new(rootCommand), Streams{}).Parse([]string{role, "run", "--config", path})
+		_, err = newParser(new(rootCommand), Streams{}).Parse(append(command, "--config", path))
 		require.NoError(t, err)
 	}
 }
