@@ -8,16 +8,21 @@ import { getHandshakeQueue, type Handshake, type HandshakeQueue } from "./handsh
 import { RedialGate } from "./redial_gate.js";
 import { closeWebSocket, openWebSocket } from "./socket_budget.js";
 
-/** A WebSocket has no backpressure. Past this backlog it closes, and the subscription later resumes where it stopped. */
+/** A browser's WebSocket has no backpressure. Past this backlog it closes, and the subscription later resumes where it stopped. */
 const maxUnreadBytes = 4 << 20;
+/** In Node the socket is not read above this backlog, so that the relay sees the reader's rate and slows the publisher. */
+const pauseUnreadBytes = 256 << 10;
 /** Approximates the memory of a queued message beyond its data. */
 const messageOverhead = 128;
+
+/** What the package ws adds to the standard class. */
+type PausableWebSocket = WebSocket & { pause?(): void; resume?(): void; isPaused?: boolean };
 
 const redialGate = new RedialGate();
 
 /** A connection to a relay. WebSocketStream would add backpressure, but it crashes Chromium's renderer when relays restart. */
 export class Socket implements Handshake {
-  private socket: WebSocket | undefined;
+  private socket: PausableWebSocket | undefined;
   private readonly handshakes: HandshakeQueue;
   private readonly messages: { data: unknown; size: number }[] = [];
   private unreadByteCount = 0;
@@ -47,7 +52,7 @@ export class Socket implements Handshake {
       this.handshakes.removeHandshake(this, false);
       return void this.queueHandshake();
     }
-    let socket: WebSocket;
+    let socket: PausableWebSocket;
     try {
       socket = this.socket = openWebSocket(this.url, protocolName);
     } catch (error) {
@@ -73,6 +78,7 @@ export class Socket implements Handshake {
       this.messages.push({ data: content, size });
       this.unreadByteCount += size;
       if (this.unreadByteCount > maxUnreadBytes) this.close();
+      else if (this.unreadByteCount > pauseUnreadBytes && !this.isClosed) socket.pause?.();
       this.changed.notifyAll();
     };
   }
@@ -100,6 +106,7 @@ export class Socket implements Handshake {
     if (this.error) throw this.error;
     const message = this.messages.shift();
     this.unreadByteCount -= message?.size ?? 0;
+    if (this.socket?.isPaused && this.unreadByteCount <= pauseUnreadBytes) this.socket.resume?.();
     return message?.data;
   }
 
@@ -110,6 +117,7 @@ export class Socket implements Handshake {
 
   close(): void {
     this.isClosed = true;
+    if (this.socket?.isPaused) this.socket.resume?.(); // The relay's answer to the close follows the backlog.
     if (this.socket) closeWebSocket(this.socket);
     this.failPendingHandshake();
     this.handshakes.removeHandshake(this, false);
