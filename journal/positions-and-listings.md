@@ -51,3 +51,6 @@ The ledger dates a closure only by its last seal, 2 s wide at the default epoch.
 `TestCursorResumesWithEveryUnreturnedEvent` draws 300 histories with crashed, overlapping and provisional runs, retained values and evictions. It runs the real core and reader, resumes before and
 after every event, and compares what remains. The JavaScript reader replays 48 of them, and is closed after every event. The history checker's probe `watchlists` runs twelve watchlists beside real issuers.
 In one run of 90 s each, with seed 1, the subscriber package from before these fixes named 359 streams over all watchlists and failed the check, and the fixed one named 546 and passed.
+
+That run showed one limit. An issuer that has failed ranks last for a minute, so listings do not alternate with it. If the other one loses the ledger in that minute, it hides
+new streams until it notices, for up to 10 s. The fixed watchlists found one stream that late, and reported its closure as an error. Another seed may fail the check there.

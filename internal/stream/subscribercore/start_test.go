@@ -199,6 +199,19 @@ func TestStartScenarios(t *testing.T) {
 			require.Len(t, deliveries, 1)
 			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead())
 		},
+		"queued_join_dials_only_its_primary": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.relays[0].handshakeDelay = 2 * DefaultConnectTimeout
+			m.subscribe(Config{})
+			for range 2*DefaultConnectTimeout/time.Second - 1 {
+				m.step(Event{Kind: EventLink, Relay: m.relays[0].id, Link: LinkEvent{Kind: LinkQueued}})
+				m.advance(time.Second)
+			}
+			m.step(Event{Kind: EventLink, Relay: m.relays[0].id, Link: LinkEvent{Kind: LinkDequeued}})
+			m.advance(time.Second)
+			require.Len(t, m.listActions(ActionStart), 1)
+			require.Len(t, m.listActions(ActionDial), 1)
+		},
 		"latest_of_a_minority_begins_with_a_gap": func(t *testing.T, m *model) {
 			m.publishBatches(1, time.Second)
 			m.stopPublisher(false)

@@ -24,7 +24,7 @@ export interface SubscribeOptions {
   liveBackup?: boolean;
   /** Withholds receipts and loss reports, which help the network find dropping relays. */
   disableReceipts?: boolean;
-  /** How long open retries while no issuer or no relay answers. The default is 20 seconds. */
+  /** How long open retries while no issuer or no relay answers. In a page, the wait behind other handshakes that succeed does not count. The default is 20 seconds. */
   openTimeoutMs?: number;
   /** Receives each change of Status that lasts. The default logs every state but "live" with console.warn. */
   onStatus?: (status: Status) => void;

@@ -54,7 +54,7 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
 
   /**
    * Resolves after the first attempt at each stream. It fails with the first listing of a wildcard, or the first attempt at
-   * a named stream without a cursor. In a page, each stream counts toward the limit of 240 subscriptions.
+   * a named stream without a cursor. In a page, each stream counts toward the limit of 240 subscriptions, and a further one is an event.
    */
   static async open(options: WatchOptions): Promise<Watchlist> {
     const { streamNames, cursors = new Map<string, bigint>(), signal } = options;
@@ -183,7 +183,7 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
       const follower = { streamName, lister, cursor, isOriginal: isFirst && (!cursors || startAtLatest) };
       const attempt = this.subscribe(follower);
       this.followers.set(streamName, follower);
-      attempts.push(lister || cursor > 0n ? attempt.catch(() => {}) : attempt);
+      attempts.push(attempt.catch((error) => (lister || cursor > 0n || error instanceof RangeError ? undefined : Promise.reject(error))));
       void this.followStream(follower, attempt);
     }
     return Promise.all(attempts);

@@ -86,3 +86,12 @@ test("after a refusal that the browser has delayed, all handshakes with the next
   queue.removeHandshake(handshakes[0]!, false, true);
   assert.deepEqual(startedUrls, ["dead", "healthy", "healthy"]);
 });
+
+test("a handshake learns of each success before it, and of no failure", () => {
+  const queue = new HandshakeQueue(() => new Promise(() => {}));
+  const events: string[] = [];
+  const handshakes = ["a", "b", "c", "d"].map((url) => ({ url, startHandshake() {}, abortHandshake() {}, recordProgress: (isQueued: boolean) => events.push(`${url} ${isQueued ? "waits" : "starts"}`) }));
+  handshakes.forEach((handshake) => queue.addHandshake(handshake));
+  handshakes.forEach((handshake, index) => queue.removeHandshake(handshake, index < 2));
+  assert.deepEqual(events, ["b starts", "c waits", "d waits", "c starts", "d waits"]);
+});

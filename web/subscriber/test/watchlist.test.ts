@@ -34,7 +34,7 @@ test("two listings ask different issuers", async (context) => {
 });
 
 /** Opens a wildcard whose listings have the given results, and then no names. Each attempt to subscribe calls start. */
-async function openWatchlist(context: TestContext, listings: (string[] | Error)[], start: (settings: Settings) => Promise<void>): Promise<Watchlist> {
+async function openWatchlist(context: TestContext, listings: (string[] | Error)[], start: (settings: Settings) => Promise<void>, streamNames = ["*"]): Promise<Watchlist> {
   context.mock.method(StreamLister.prototype, "listNames", async () => {
     const names = listings.shift() ?? [];
     if (names instanceof Error) throw names;
@@ -43,7 +43,7 @@ async function openWatchlist(context: TestContext, listings: (string[] | Error)[
   context.mock.method(Driver.prototype, "start", function (this: { settings: Settings }) {
     return start(this.settings);
   });
-  const watchlist = await Watchlist.open({ issuerUrl: "https://issuer", streamNames: ["*"] });
+  const watchlist = await Watchlist.open({ issuerUrl: "https://issuer", streamNames });
   context.after(() => watchlist.close());
   return watchlist;
 }
@@ -64,4 +64,10 @@ test("a stream whose first attempt fails is resumed", { timeout: 60_000 }, async
     void openWatchlist(context, [["quotes"]], start).then((watchlist) => watchlist[Symbol.asyncIterator]().next());
   });
   assert.deepEqual(modes, [{ start: Start.NEW }, { start: Start.AFTER, after: oldestCursor }]);
+});
+
+test("a named stream past the page's limit is an event", async (context) => {
+  const error = new RangeError("the page's subscriptions use 240 of 240 WebSockets");
+  const watchlist = await openWatchlist(context, [], () => Promise.reject(error), ["quotes"]);
+  assert.deepEqual((await watchlist[Symbol.asyncIterator]().next()).value, { kind: "error", streamName: "quotes", error });
 });

@@ -118,7 +118,7 @@ function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
 
 /** Closes a dial that no repair needs, and a link that may have a backlog in flight, which a SetMode would not stop. */
 function stopFeed(core: Core, relay: LinkedRelay): void {
-  if ((relay.isOpen || relay.repair.requests.length > 0) && (relay.link.isOnTime || core.primary.link?.isCurrent)) setMode(core, relay, { start: Start.REPAIR_ONLY });
+  if (!relay.link.isQueued && (relay.isOpen || relay.repair.requests.length > 0) && (relay.link.isOnTime || core.primary.link?.isCurrent)) setMode(core, relay, { start: Start.REPAIR_ONLY });
   else retireBackup(core, relay);
 }
 

@@ -45,6 +45,7 @@ export class Link {
   /** The relay has accepted the subscription. */
   isOpen = false;
   isClosed = false;
+  isQueued = false;
   /** Lasts until the live feed is current again. */
   fault = Fault.None;
   /** The last signed frame arrived within the deadline. */
@@ -88,7 +89,7 @@ export class Link {
     public requestedAt: Time,
     public timing: Timing,
     public mode: Mode,
-    private readonly connectTimeout: Duration,
+    readonly connectTimeout: Duration,
   ) {}
 
   get isLive(): boolean {
@@ -176,6 +177,10 @@ export class Link {
     this.isAwaitingPong = false;
     this.isClosed ||= event.kind === LinkEventKind.Closed;
     if (event.kind === LinkEventKind.Closed) return this.raiseFault(Fault.Disconnected);
+    if (event.kind === LinkEventKind.Queued || event.kind === LinkEventKind.Dequeued) {
+      [this.isQueued, this.requestedAt] = [event.kind === LinkEventKind.Queued, now];
+      return Fault.None;
+    }
     if (event.kind === LinkEventKind.Invalid) return this.raiseFault(Fault.Invalid);
     if (event.kind === LinkEventKind.Ack) return this.pendingAckCount === 0 ? this.raiseFault(Fault.Invalid) : this.startFeed(now, event);
     if (!this.hasFeed) return Fault.None; // The frame belongs to an earlier mode.

@@ -21,11 +21,16 @@ export enum LinkEventKind {
   RepairEnd,
   /** A failed dial, a refusal or the connection's end. With isUnassigned the relay does not carry the stream. */
   Closed,
+  /** The dial waits behind others of the same page, which make progress. */
+  Queued,
+  /** Starts a queued dial, and its timeout anew. */
+  Dequeued,
 }
 
 /** Every header is empty or has a verified signature. The sequence numbers are the relay's unsigned claims. */
 export type LinkEvent =
   | { kind: LinkEventKind.Tick }
+  | { kind: LinkEventKind.Queued | LinkEventKind.Dequeued }
   | AckEvent
   | FrameEvent
   | { kind: LinkEventKind.Invalid; error?: Error }
@@ -56,5 +61,5 @@ export interface FrameEvent {
 }
 
 export function isFromRelay(event: LinkEvent): boolean {
-  return event.kind === LinkEventKind.Closed ? event.header.runId !== 0n : event.kind !== LinkEventKind.Tick;
+  return event.kind === LinkEventKind.Closed ? event.header.runId !== 0n : event.kind > LinkEventKind.Tick && event.kind < LinkEventKind.Closed;
 }

@@ -188,8 +188,8 @@ export function settleLoss(core: Core): void {
   const { loss } = core;
   while (loss.pending[0] && core.pollDeadline(loss.pending[0].dueAt)) {
     const { lateAt, header } = loss.pending.shift()!;
-    // A path that has failed since, or is congested, is no failure of the primary.
-    if (core.relays.some((relay) => isAnswering(core, relay)) && getCongestedTimeout(core) === 0) recordLoss(core, lateAt, header, loss.lastFault);
+    // A dial that waits for the page's other dials is no failure of the primary, nor is a path that has failed since, or is congested.
+    if (!core.primary.link?.isQueued && core.relays.some((relay) => isAnswering(core, relay)) && getCongestedTimeout(core) === 0) recordLoss(core, lateAt, header, loss.lastFault);
   }
   for (let claimed = getClaimEpoch(core); claimed && core.pollDeadline(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
 }

@@ -137,6 +137,7 @@ function reserveBackupLink(core: Core, mode: Mode): boolean {
 export function isOverdue(core: Core, link: Link, waitingSince: Time): boolean {
   const { isFixed, hedgeAt } = core.start;
   if (!isFixed && hedgeAt !== undefined && !core.pollDeadline(hedgeAt)) return false;
+  if (link.isQueued) return core.pollDeadline(waitingSince + link.connectTimeout / 2);
   return core.pollDeadline(waitingSince + Math.max(link.responseTimeout, link.isOpen ? 0 : getCongestedTimeout(core)));
 }
 
@@ -164,7 +165,7 @@ export function failLink(core: Core, relay: LinkedRelay): void {
   }
   relay.redialAt = core.now + core.addJitter(getBackoff(firstRedialDelay, relay.failureCount, limit));
   relay.failureCount++;
-  recordRepairFailure(core, relay);
+  if (!relay.link.isQueued) recordRepairFailure(core, relay);
   closeLink(core, relay);
   if (wasOpen && !core.hasOpenLink) forgetRepairFailures(core);
 }

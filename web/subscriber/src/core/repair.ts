@@ -60,6 +60,8 @@ export class RepairState {
 export function recordRepairProgress(core: Core, relay: LinkedRelay, event: LinkEvent, isFirstCopy: boolean): void {
   const { link, repair } = relay;
   switch (event.kind) {
+    case LinkEventKind.Dequeued:
+      return repair.restartTimers(core.now);
     case LinkEventKind.Ack:
       if (link.fault !== Fault.Invalid) repair.restartTimers(core.now);
       return;
@@ -122,7 +124,7 @@ export function forgetRepairFailures(core: Core): void {
 export function expireRepairs(core: Core): void {
   for (const relay of core.relays.filter((candidate) => candidate.hasLink())) {
     const [oldest] = relay.repair.requests;
-    if (!oldest || (relay === core.primary && !core.hasOpenLink)) continue;
+    if (!oldest || relay.link.isQueued || (relay === core.primary && !core.hasOpenLink)) continue;
     if (core.pollDeadline(oldest.sentAt + repairTimeout) && core.pollDeadline(relay.repair.readyAt + repairTimeout)) failLink(core, relay);
   }
 }

@@ -1,4 +1,4 @@
-import { distantFuture, type Duration, millisecond, type Time } from "../time.js";
+import { distantFuture, distantPast, type Duration, millisecond, type Time } from "../time.js";
 import { platform } from "./platform.js";
 
 /** setTimeout fires at once for a longer delay. */
@@ -46,10 +46,10 @@ export class Timer {
   }
 }
 
-/** Rejects with createError's result unless promise settles within timeout. */
-export function applyTimeout<Result>(promise: Result | Promise<Result>, timeout: Duration, createError: () => Error): Promise<Result> {
+/** Rejects with createError's result unless promise settles within timeout of the call, or of a later getStartTime(). */
+export function applyTimeout<Result>(promise: Result | Promise<Result>, timeout: Duration, createError: () => Error, getStartTime = () => distantPast): Promise<Result> {
   return new Promise((resolve, reject) => {
-    const timer = new Timer(() => reject(createError()));
+    const timer: Timer = new Timer(() => (getTime() < getStartTime() + timeout ? timer.schedule(getStartTime() + timeout) : reject(createError())));
     timer.schedule(getTime() + timeout);
     void Promise.resolve(promise).then(resolve, reject).finally(() => timer.cancel());
   });

@@ -2,7 +2,7 @@ import type { AccessError, Gap, Message, State, Statistics, Status } from "../ap
 import { isCongested } from "../core/congestion.js";
 import { type Action, ActionKind, type Event, EventKind, type RelayId, type Route } from "../core/event.js";
 import { Fault } from "../core/fault.js";
-import { type LinkEvent, type Mode } from "../core/link_event.js";
+import { type LinkEvent, LinkEventKind, type Mode } from "../core/link_event.js";
 import { getService } from "../core/loss.js";
 import type { Service } from "../core/loss_policy.js";
 import { Core } from "../core/state.js";
@@ -10,7 +10,7 @@ import { getCoreStatus } from "../core/status.js";
 import { stepCore } from "../core/subscription.js";
 import { CloseCode, Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
-import { millisecond } from "../time.js";
+import { distantPast, millisecond } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
 import type { Frame } from "../wire/frame.js";
 import type { SubscriberKey } from "../wire/identity.js";
@@ -54,6 +54,8 @@ export class Driver {
   private readonly lifetime = new AbortController();
   private readonly counters = { messageCount: 0, byteCount: 0, dialCount: 0, grantCount: 0 };
   private releaseSockets: (() => void) | undefined;
+  /** When the queue of handshakes last advanced toward the first dial. */
+  private firstDialProgressAt = distantPast;
   private linkError: Error | undefined;
   /** What the iteration throws after the last message. */
   private refusal: AccessError | undefined;
@@ -95,7 +97,7 @@ export class Driver {
     this.observeState();
     const context = `subscription to ${JSON.stringify(streamName)} did not open within ${openTimeout / millisecond} ms`;
     try {
-      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`));
+      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`), () => this.firstDialProgressAt);
     } catch (error) {
       void this.close();
       throw error;
@@ -295,6 +297,7 @@ export class Driver {
 
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
+    if (event.kind > LinkEventKind.Closed && this.counters.dialCount === 1) this.firstDialProgressAt = getTime();
     const hasCurrentKey = !this.linksWithReplacedKey.has(source);
     if ("header" in event && hasCurrentKey && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();

@@ -14,6 +14,8 @@ export interface Handshake {
   readonly url: string;
   startHandshake(): void;
   abortHandshake(): void;
+  /** Follows the success of a handshake before this one. isQueued is false if this one is next. */
+  recordProgress?(isQueued: boolean): void;
 }
 
 const queues = new Map<string, HandshakeQueue>();
@@ -84,6 +86,14 @@ export class HandshakeQueue {
       else if (getTime() >= turn.startedAt + minResponseTimeout) this.startConcurrentTurn(turn.url);
     }
     this.advanceQueue();
+    if (hasOpened) this.reportProgress();
+  }
+
+  /** A wait behind handshakes that succeed is not the relay's. One behind those that it leaves unanswered is. */
+  private reportProgress(): void {
+    for (const [index, handshake] of [...(this.turn?.handshakes ?? []), ...this.waiting].entries()) {
+      if (this.getAbortCount(handshake) === 0) handshake.recordProgress?.(index > 0);
+    }
   }
 
   /**

@@ -101,7 +101,7 @@ export class RelayLink {
     if (!/^wss?:\/\//.test(websocketUrl)) throw new Error(`websocket_url is ${JSON.stringify(websocketUrl)}, expected ws:// or wss://`);
     const { protocol, hostname } = new URL(websocketUrl);
     this.isUnauthenticated = protocol !== "wss:" && !/^(127(\.\d+){3}|\[::1\])$/.test(hostname);
-    this.socket = new Socket(websocketUrl);
+    this.socket = new Socket(websocketUrl, (isQueued) => void this.emitEvents(Promise.resolve([{ kind: isQueued ? LinkEventKind.Queued : LinkEventKind.Dequeued }])));
     const reader = new FrameReader(this.socket);
     this.socket.sendBytes(await this.encodeSubscribe(await this.readFrame(reader, FrameType.Challenge)));
     const ack = await this.readFrame(reader, FrameType.SubscribeAck);

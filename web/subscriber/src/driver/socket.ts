@@ -27,6 +27,7 @@ export class Socket implements Handshake {
   private readonly messages: { data: unknown; size: number }[] = [];
   private unreadByteCount = 0;
   private isClosed = false;
+  private isQueued = false;
   /** Undefined unless a handshake is pending. */
   private handshakeStartedAt: Time | undefined;
   /** redialGate has admitted the next handshake although the URL is down. */
@@ -35,7 +36,11 @@ export class Socket implements Handshake {
   private error: Error | undefined;
   private readonly changed = new Condition();
 
-  constructor(readonly url: string) {
+  /** handleProgress takes the argument of each recordProgress, and false last. */
+  constructor(
+    readonly url: string,
+    private readonly handleProgress: (isQueued: boolean) => void = () => {},
+  ) {
     this.handshakes = getHandshakeQueue(url);
     void this.queueHandshake();
   }
@@ -63,6 +68,7 @@ export class Socket implements Handshake {
     this.handshakeStartedAt = getTime();
     socket.onopen = () => {
       this.handshakeStartedAt = undefined;
+      if (this.isQueued) this.recordProgress(false);
       redialGate.recordOpen(this.url);
       this.handshakes.removeHandshake(this, true);
     };
@@ -81,6 +87,10 @@ export class Socket implements Handshake {
       else if (this.unreadByteCount > pauseUnreadBytes && !this.isClosed) socket.pause?.();
       this.changed.notifyAll();
     };
+  }
+
+  recordProgress(isQueued: boolean): void {
+    this.handleProgress((this.isQueued = isQueued));
   }
 
   abortHandshake(): void {
