@@ -1020,7 +1020,9 @@ type AuditTicketOrder struct {
 	Backup bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The batches by which the stream may advance during a sample. Only the sponsor gets an unlimited ticket for more than
 	// the limited ones cover.
-	BatchCount    uint32 `protobuf:"varint,5,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	BatchCount uint32 `protobuf:"varint,5,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	// Asks for control_tickets, which are charged too. A sample of lateness compares each batch with a control's.
+	IsPaired      bool `protobuf:"varint,6,opt,name=is_paired,json=isPaired,proto3" json:"is_paired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1085,13 @@ func (x *AuditTicketOrder) GetBatchCount() uint32 {
 	return 0
 }
 
+func (x *AuditTicketOrder) GetIsPaired() bool {
+	if x != nil {
+		return x.IsPaired
+	}
+	return false
+}
+
 type IssueAuditTicketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One batch for each order. It is empty when the target does not carry the stream, or the caller may not audit it.
@@ -1134,9 +1143,11 @@ type AuditTicketBatch struct {
 	Route *StreamRoute `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// The tickets of each subscriber key, in the order in which it shows them. A key has none when the caller's budget is
 	// spent, or when the key is new and the target's limit of audit keys is reached.
-	Tickets       []*Ticket `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tickets []*Ticket `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	// With is_paired, each key that has only limited tickets also gets one for each of the route's first controls.
+	ControlTickets []*Ticket `protobuf:"bytes,3,rep,name=control_tickets,json=controlTickets,proto3" json:"control_tickets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditTicketBatch) Reset() {
@@ -1179,6 +1190,13 @@ func (x *AuditTicketBatch) GetRoute() *StreamRoute {
 func (x *AuditTicketBatch) GetTickets() []*Ticket {
 	if x != nil {
 		return x.Tickets
+	}
+	return nil
+}
+
+func (x *AuditTicketBatch) GetControlTickets() []*Ticket {
+	if x != nil {
+		return x.ControlTickets
 	}
 	return nil
 }
@@ -2215,18 +2233,20 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x06orders\x18\x02 \x03(\v2\x1f.streamjury.v1.AuditTicketOrderR\x06orders\x12\x17\n" +
 	"\acase_id\x18\x03 \x01(\x04R\x06caseId\x12\x1f\n" +
 	"\vauditor_key\x18\x04 \x01(\fR\n" +
-	"auditorKey\"\x97\x01\n" +
+	"auditorKey\"\xb4\x01\n" +
 	"\x10AuditTicketOrder\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12'\n" +
 	"\x0fsubscriber_keys\x18\x02 \x03(\fR\x0esubscriberKeys\x12\x16\n" +
 	"\x06backup\x18\x04 \x01(\bR\x06backup\x12\x1f\n" +
 	"\vbatch_count\x18\x05 \x01(\rR\n" +
-	"batchCountJ\x04\b\x03\x10\x04\"V\n" +
+	"batchCount\x12\x1b\n" +
+	"\tis_paired\x18\x06 \x01(\bR\bisPairedJ\x04\b\x03\x10\x04\"V\n" +
 	"\x19IssueAuditTicketsResponse\x129\n" +
-	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"u\n" +
+	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"\xb5\x01\n" +
 	"\x10AuditTicketBatch\x120\n" +
 	"\x05route\x18\x01 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12/\n" +
-	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"\xad\x01\n" +
+	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\x12>\n" +
+	"\x0fcontrol_tickets\x18\x03 \x03(\v2\x15.streamjury.v1.TicketR\x0econtrolTickets\"\xad\x01\n" +
 	"\x18CountTicketEventsRequest\x12!\n" +
 	"\fissuer_index\x18\x01 \x01(\rR\vissuerIndex\x122\n" +
 	"\x06events\x18\x02 \x03(\v2\x1a.streamjury.v1.TicketEventR\x06events\x12\x1d\n" +
@@ -2387,37 +2407,38 @@ var file_streamjury_v1_issuer_proto_depIdxs = []int32{
 	16, // 14: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
 	32, // 15: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
 	31, // 16: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	18, // 17: streamjury.v1.CountTicketEventsRequest.events:type_name -> streamjury.v1.TicketEvent
-	31, // 18: streamjury.v1.TicketEvent.previous_ticket:type_name -> streamjury.v1.Ticket
-	20, // 19: streamjury.v1.CountTicketEventsResponse.streams:type_name -> streamjury.v1.StreamTerms
-	22, // 20: streamjury.v1.CountTicketEventsResponse.relays:type_name -> streamjury.v1.RelayRoom
-	23, // 21: streamjury.v1.CountTicketEventsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
-	21, // 22: streamjury.v1.StreamTerms.positions:type_name -> streamjury.v1.PositionRights
-	0,  // 23: streamjury.v1.IssuerService.IssueTickets:input_type -> streamjury.v1.IssueTicketsRequest
-	3,  // 24: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	9,  // 25: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	11, // 26: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
-	13, // 27: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	17, // 28: streamjury.v1.IssuerService.CountTicketEvents:input_type -> streamjury.v1.CountTicketEventsRequest
-	24, // 29: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
-	26, // 30: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	28, // 31: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
-	7,  // 32: streamjury.v1.IssuerService.ListAdmittedStreams:input_type -> streamjury.v1.ListAdmittedStreamsRequest
-	1,  // 33: streamjury.v1.IssuerService.IssueTickets:output_type -> streamjury.v1.IssueTicketsResponse
-	4,  // 34: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	10, // 35: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	12, // 36: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	15, // 37: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	19, // 38: streamjury.v1.IssuerService.CountTicketEvents:output_type -> streamjury.v1.CountTicketEventsResponse
-	25, // 39: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
-	27, // 40: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	29, // 41: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
-	8,  // 42: streamjury.v1.IssuerService.ListAdmittedStreams:output_type -> streamjury.v1.ListAdmittedStreamsResponse
-	33, // [33:43] is the sub-list for method output_type
-	23, // [23:33] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	31, // 17: streamjury.v1.AuditTicketBatch.control_tickets:type_name -> streamjury.v1.Ticket
+	18, // 18: streamjury.v1.CountTicketEventsRequest.events:type_name -> streamjury.v1.TicketEvent
+	31, // 19: streamjury.v1.TicketEvent.previous_ticket:type_name -> streamjury.v1.Ticket
+	20, // 20: streamjury.v1.CountTicketEventsResponse.streams:type_name -> streamjury.v1.StreamTerms
+	22, // 21: streamjury.v1.CountTicketEventsResponse.relays:type_name -> streamjury.v1.RelayRoom
+	23, // 22: streamjury.v1.CountTicketEventsResponse.blocked_accounts:type_name -> streamjury.v1.BlockedAccount
+	21, // 23: streamjury.v1.StreamTerms.positions:type_name -> streamjury.v1.PositionRights
+	0,  // 24: streamjury.v1.IssuerService.IssueTickets:input_type -> streamjury.v1.IssueTicketsRequest
+	3,  // 25: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
+	9,  // 26: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	11, // 27: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	13, // 28: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	17, // 29: streamjury.v1.IssuerService.CountTicketEvents:input_type -> streamjury.v1.CountTicketEventsRequest
+	24, // 30: streamjury.v1.IssuerService.GetIssuerStatus:input_type -> streamjury.v1.GetIssuerStatusRequest
+	26, // 31: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	28, // 32: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	7,  // 33: streamjury.v1.IssuerService.ListAdmittedStreams:input_type -> streamjury.v1.ListAdmittedStreamsRequest
+	1,  // 34: streamjury.v1.IssuerService.IssueTickets:output_type -> streamjury.v1.IssueTicketsResponse
+	4,  // 35: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	10, // 36: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	12, // 37: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	15, // 38: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	19, // 39: streamjury.v1.IssuerService.CountTicketEvents:output_type -> streamjury.v1.CountTicketEventsResponse
+	25, // 40: streamjury.v1.IssuerService.GetIssuerStatus:output_type -> streamjury.v1.GetIssuerStatusResponse
+	27, // 41: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	29, // 42: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	8,  // 43: streamjury.v1.IssuerService.ListAdmittedStreams:output_type -> streamjury.v1.ListAdmittedStreamsResponse
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_issuer_proto_init() }

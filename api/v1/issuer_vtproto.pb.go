@@ -373,6 +373,7 @@ func (m *AuditTicketOrder) CloneVT() *AuditTicketOrder {
 	r.StreamId = m.StreamId
 	r.Backup = m.Backup
 	r.BatchCount = m.BatchCount
+	r.IsPaired = m.IsPaired
 	if rhs := m.SubscriberKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -428,6 +429,13 @@ func (m *AuditTicketBatch) CloneVT() *AuditTicketBatch {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Tickets = tmpContainer
+	}
+	if rhs := m.ControlTickets; rhs != nil {
+		tmpContainer := make([]*Ticket, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ControlTickets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1274,6 +1282,9 @@ func (this *AuditTicketOrder) EqualVT(that *AuditTicketOrder) bool {
 	if this.BatchCount != that.BatchCount {
 		return false
 	}
+	if this.IsPaired != that.IsPaired {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1331,6 +1342,23 @@ func (this *AuditTicketBatch) EqualVT(that *AuditTicketBatch) bool {
 	}
 	for i, vx := range this.Tickets {
 		vy := that.Tickets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Ticket{}
+			}
+			if q == nil {
+				q = &Ticket{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.ControlTickets) != len(that.ControlTickets) {
+		return false
+	}
+	for i, vx := range this.ControlTickets {
+		vy := that.ControlTickets[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Ticket{}
@@ -2741,6 +2769,16 @@ func (m *AuditTicketOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPaired {
+		i--
+		if m.IsPaired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BatchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchCount))
 		i--
@@ -2847,6 +2885,18 @@ func (m *AuditTicketBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ControlTickets) > 0 {
+		for iNdEx := len(m.ControlTickets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ControlTickets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Tickets) > 0 {
 		for iNdEx := len(m.Tickets) - 1; iNdEx >= 0; iNdEx-- {
@@ -4073,6 +4123,9 @@ func (m *AuditTicketOrder) SizeVT() (n int) {
 	if m.BatchCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchCount))
 	}
+	if m.IsPaired {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4105,6 +4158,12 @@ func (m *AuditTicketBatch) SizeVT() (n int) {
 	}
 	if len(m.Tickets) > 0 {
 		for _, e := range m.Tickets {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ControlTickets) > 0 {
+		for _, e := range m.ControlTickets {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6705,6 +6764,26 @@ func (m *AuditTicketOrder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6908,6 +6987,40 @@ func (m *AuditTicketBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tickets = append(m.Tickets, &Ticket{})
 			if err := m.Tickets[len(m.Tickets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlTickets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ControlTickets = append(m.ControlTickets, &Ticket{})
+			if err := m.ControlTickets[len(m.ControlTickets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
